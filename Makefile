@@ -1,4 +1,4 @@
-.PHONY: build build-audit build-guided build-kafka profile check demo dist test test-programs test-docs test-real test-simulated test-pytest test-audit test-python test-upgrade audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
+.PHONY: build build-audit build-guided build-kafka profile check demo dist test test-programs test-docs test-real test-simulated test-pytest test-audit test-kafka test-python test-upgrade audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
@@ -73,10 +73,15 @@ test-python: lint-python
 	cargo build --locked
 	cd python && $(VENV)/pytest $(PYTEST)
 
+# Kafka's own tools and confluent-kafka, which this fetches, against a real cluster under faults. PYTEST takes pytest's arguments.
+test-kafka:
+	cargo build --locked
+	testing/kafka/run $(PYTEST)
+
 lint-python:
 	@python/tools/install dev
 	cd python && $(VENV)/ruff format --check && $(VENV)/ruff check && $(VENV)/mypy
-	$(VENV)/ruff check --no-cache --line-length 110 testing/audit
+	$(VENV)/ruff check --no-cache --line-length 110 testing/audit testing/kafka
 	cd target && $(VENV)/stubtest anabranch._native
 
 # Runs the runbook's rolling upgrade, roll back, upgrade and finalising under the audit's load, from this build to the example
@@ -211,12 +216,12 @@ bench-takeover:
 
 # Installs what the tests need beyond Rust, a C compiler and make, or says how to.
 tools:
-	@scripts/require rustfmt clippy nextest etcd curl jq xz postgresql prometheus chromium chromedriver
+	@scripts/require rustfmt clippy nextest etcd curl jq xz kcat postgresql prometheus chromium chromedriver
 	@scripts/require ip nft faketime || echo "The audit will leave out the faults that need it."
 	@scripts/require minio || echo "The audit will leave out the real S3 server."
 
 # Each fuzz target in turn, guided by coverage, for FUZZ_SECONDS. FUZZ names some to run only those. It needs a C++ compiler.
-FUZZ = batches client-calls datagrams encrypted-datagrams file-store-calls frames http journal log-server-calls names objects registry-calls \
+FUZZ = batches client-calls datagrams encrypted-datagrams file-store-calls frames http journal kafka-batches kafka-requests log-server-calls names objects registry-calls \
 	released-records settings table-calls table-requests texts times tls-records values backups
 FUZZ_SECONDS = 300
 HOST = $(shell rustc --print host-tuple)

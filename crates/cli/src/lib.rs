@@ -10,6 +10,7 @@ pub mod exit;
 pub mod headroom;
 mod import;
 mod input;
+mod kafka;
 mod logs;
 mod nap;
 pub mod node;

@@ -202,7 +202,7 @@ async fn until_stopped<T>(threads: NonZeroUsize, work: impl AsyncFnOnce(Env) -> 
     }
 }
 
-async fn bind(env: &Env, flag: &str, wanted: &Address) -> std::io::Result<Box<dyn Listener>> {
+pub(crate) async fn bind(env: &Env, flag: &str, wanted: &Address) -> std::io::Result<Box<dyn Listener>> {
     let listener = env.listen(restart::former_address(flag).as_ref().unwrap_or(wanted)).await?;
     restart::keep_address(flag, &listener.address());
     Ok(listener)

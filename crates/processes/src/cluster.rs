@@ -35,6 +35,8 @@ pub struct Plan {
     pub first_hosts: Vec<Address>,
     /// Makes every node serve HTTP: the first of a role where this says, and all others on free ports.
     pub http: Option<BTreeMap<Role, Address>>,
+    /// Makes every host serve Kafka's clients: the first where this says, and all others on free ports.
+    pub kafka: Option<Vec<Address>>,
     pub flags: Flags,
     /// As in [`Launcher`].
     pub port_as_group: bool,
@@ -56,6 +58,7 @@ impl Plan {
             secure: false,
             first_hosts: Vec::new(),
             http: None,
+            kafka: None,
             flags: Flags::new(),
             port_as_group: false,
             skips_init: false,
@@ -77,6 +80,7 @@ impl Plan {
     pub fn start_with(mut self, prepare: impl Fn(&Launcher, Option<&Path>) -> Result<()>) -> Result<Cluster> {
         let certs = self.secure.then(|| self.make_certs()).transpose()?;
         let chosen = self.first_hosts.iter().chain(self.http.iter().flat_map(BTreeMap::values));
+        let chosen = chosen.chain(self.kafka.iter().flatten());
         let mut ports = Vec::from_iter(chosen.filter_map(Port::withhold));
         let mut places = Vec::new();
         for (role, count) in self.counts()? {
@@ -112,7 +116,10 @@ impl Plan {
                     .http
                     .as_ref()
                     .map(|http| given(http).map_or_else(|| Port::reserve_among(&mut ports), Ok));
-                launcher.start_with_http(*role, *index, address.clone(), http.transpose()?)
+                let kafka = self.kafka.as_ref().filter(|_| *role == Role::Host);
+                let kafka = kafka
+                    .map(|it| it.get(*index).cloned().map_or_else(|| Port::reserve_among(&mut ports), Ok));
+                launcher.start_serving(*role, *index, address.clone(), http.transpose()?, kafka.transpose()?)
             });
             let mut started = started.collect::<Result<Vec<_>>>()?;
             started.iter_mut().try_for_each(Node::wait_until_serving)?;

@@ -161,6 +161,7 @@ impl Etcd {
             name,
             address,
             http: Some(metrics),
+            kafka: None,
             log,
             process,
         }

@@ -97,15 +97,17 @@ impl Launcher {
 
     /// Returns at once. Follow it with [`Node::wait_until_serving`].
     pub fn start(&self, role: Role, index: usize, address: Address) -> Result<Node> {
-        self.start_with_http(role, index, address, None)
+        self.start_serving(role, index, address, None, None)
     }
 
-    pub fn start_with_http(
+    /// The same, for a node that also serves HTTP, or a host that also serves Kafka's clients.
+    pub fn start_serving(
         &self,
         role: Role,
         index: usize,
         address: Address,
         http: Option<Address>,
+        kafka: Option<Address>,
     ) -> Result<Node> {
         let name = role.node_name(index);
         let (folder, logs) = (self.folder.join(&name), self.folder.join("logs"));
@@ -132,13 +134,24 @@ impl Launcher {
             command.args(["--long-term", &self.long_term]);
         }
         command.args(http.iter().map(|http| format!("--http={http}")));
+        command.args(kafka.iter().map(|kafka| format!("--kafka={kafka}")));
         command.args(self.flags.get(&role).into_iter().flatten());
         if self.port_as_group {
             command.gid(port_of(&address).into());
         }
         // In a group of its own, so that Ctrl-C reaches only whoever started it.
         command.process_group(0).stderr(File::options().create(true).append(true).open(&log)?);
-        Ok(Node { role, index, name, address, http, folder, log, process: Process::start_node(command)? })
+        Ok(Node {
+            role,
+            index,
+            name,
+            address,
+            http,
+            kafka,
+            folder,
+            log,
+            process: Process::start_node(command)?,
+        })
     }
 }
 
@@ -155,6 +168,8 @@ pub struct Node {
     pub address: Address,
     /// Where it serves HTTP, if it does.
     pub http: Option<Address>,
+    /// Where it serves Kafka's clients, if it does.
+    pub kafka: Option<Address>,
     /// Its data. Hosts and controllers have none.
     pub folder: PathBuf,
     pub log: PathBuf,

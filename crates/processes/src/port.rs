@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 const CANDIDATES: Range<u16> = 2_000..16_000;
 /// Clients look for hosts here unless they are told otherwise, and `up` puts its own here.
 const USUAL: Range<u16> = 7_400..7_500;
+const USUAL_KAFKA: u16 = 9_092;
 
 /// A loopback port that no other `Port` has, in any process, for as long as this one lives.
 pub struct Port {
@@ -22,7 +23,9 @@ pub struct Port {
 
 impl Port {
     pub fn reserve() -> Result<Self> {
-        let mut tries = CANDIDATES.map(|_| fastrand::u16(CANDIDATES)).filter(|it| !USUAL.contains(it));
+        let mut tries = CANDIDATES
+            .map(|_| fastrand::u16(CANDIDATES))
+            .filter(|it| !USUAL.contains(it) && *it != USUAL_KAFKA);
         tries.find_map(Self::take).context("no loopback port is free")
     }
 

@@ -14,6 +14,7 @@ mod frames;
 pub mod gateway;
 mod http;
 mod journal;
+mod kafka;
 mod names;
 mod objects;
 mod released_records;
@@ -39,6 +40,8 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("frames", frames::frames),
     ("http", http::requests),
     ("journal", journal::files),
+    ("kafka-batches", kafka::batches),
+    ("kafka-requests", kafka::requests),
     ("log-server-calls", servers::log_server_calls),
     ("names", names::names),
     ("objects", objects::blocks_and_pages),

@@ -24,6 +24,16 @@ fn no_http_request_harms_a_host_or_is_answered_wrongly() {
 }
 
 #[test]
+fn no_kafka_request_harms_a_host_or_spoils_a_topic() {
+    attack("kafka-requests", 60);
+}
+
+#[test]
+fn no_kafka_batch_is_let_in_that_cannot_be_read() {
+    attack("kafka-batches", 20_000);
+}
+
+#[test]
 fn no_datagram_harms_a_host() {
     attack("datagrams", 50);
 }

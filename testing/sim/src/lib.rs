@@ -9,6 +9,7 @@ mod cluster;
 mod credential;
 mod faults;
 mod flaky_registry;
+pub mod kafka;
 mod ledger;
 pub mod pipeline;
 mod process;

@@ -4,6 +4,7 @@ mod backups;
 mod compaction;
 mod containers;
 mod control;
+mod kafka;
 mod log_hazards;
 mod log_upkeep;
 mod passing_damage;

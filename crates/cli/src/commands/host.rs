@@ -9,6 +9,7 @@ use anabranch_wire::calls::releases::ServerRole;
 use anyhow::{Result, ensure};
 use clap::{Args, value_parser};
 
+use crate::kafka::KafkaArgs;
 use crate::logs::LogArgs;
 use crate::node::{NodeArgs, RegistryArgs, announce, while_current};
 use crate::{allocator, units};
@@ -59,6 +60,9 @@ pub struct Settings {
     accept_moved_log_servers: bool,
 
     #[command(flatten)]
+    kafka: KafkaArgs,
+
+    #[command(flatten)]
     logs: LogArgs,
 
     #[command(flatten)]
@@ -71,7 +75,7 @@ pub struct Settings {
 pub fn run(settings: &Settings) -> Result<()> {
     let defaults = anabranch_host::Settings { log: settings.logs.settings(), ..Default::default() };
     let memory_bytes = settings.memory.unwrap_or(defaults.memory_bytes);
-    let defaults = defaults.within(memory_bytes);
+    let defaults = defaults.within(memory_bytes - settings.kafka.memory_bytes(memory_bytes));
     let chosen = anabranch_host::Settings {
         containers: settings.containers,
         accepts_moved_log_servers: settings.accept_moved_log_servers,
@@ -82,7 +86,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         max_writers: settings.max_writers.unwrap_or(defaults.max_writers),
         ..defaults
     };
-    ensure!(chosen.memory_bytes >= MIN_MEMORY_BYTES, "a host needs --memory of at least 100MB");
+    ensure!(memory_bytes >= MIN_MEMORY_BYTES, "a host needs --memory of at least 100MB");
     if memory_bytes < AMPLE_MEMORY_BYTES {
         allocator::spare_memory();
     }
@@ -100,6 +104,8 @@ pub fn run(settings: &Settings) -> Result<()> {
         let routes = api::routes(&env, node.address.clone(), &registry).merge(monitor::routes(&env, None));
         settings.node.serve_http(&env, Some(&registry), routes).await?;
         crate::compactor::start(&node, settings.node.certs().cloned(), memory_bytes)?;
+        let kafka = settings.kafka.start(&settings.node, &node.address, memory_bytes).await?;
+        let chosen = anabranch_host::Settings { kafka, ..chosen };
         announce(&listener.address());
         let host = anabranch_host::run(&env, node, registry.clone(), storage, listener, chosen);
         while_current(&registry, async { Ok(host.await?) }).await

@@ -29,6 +29,8 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 const ADMIN_TOKEN_FILE: &str = "admin.token";
 /// The API and the status page are here when the hosts are at their usual addresses, unless these are taken.
 const USUAL_HTTP: [(Role, &str); 2] = [(Role::Host, "127.0.0.1:7480"), (Role::Controller, "127.0.0.1:7481")];
+/// The same goes for the first host's Kafka listener.
+const USUAL_KAFKA: &str = "127.0.0.1:9092";
 
 #[derive(Args)]
 #[command(
@@ -46,6 +48,11 @@ pub struct Settings {
     /// Where the first hosts listen for clients. All other nodes take free ports
     #[arg(long, value_delimiter = ',', value_parser = crate::units::item::<Address>, default_value = DEFAULT_HOSTS, value_name = "HOST:PORT,...")]
     listen: Vec<Address>,
+
+    /// Where the first hosts listen for Kafka's clients. By default the first is on port 9092, if that is free and --listen is
+    /// as usual. All others take free ports. With --secure, none listens
+    #[arg(long, conflicts_with = "secure", value_delimiter = ',', value_parser = crate::units::item::<Address>, value_name = "HOST:PORT,...")]
+    kafka: Vec<Address>,
 
     /// Use TLS and tokens. The certificates and an administrator's token are made in the data folder
     // It keeps out whoever has no token. It is off because every client then needs one, and a trial on loopback does
@@ -100,6 +107,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     let scheme = if settings.secure { "https" } else { "http" };
     let urls = [Role::Host, Role::Controller].map(|role| cluster.node(role, 0).http.clone());
     let urls = urls.map(|address| format!("{scheme}://{}", address.expect("the plan has HTTP")));
+    let kafka = cluster.node(Role::Host, 0).kafka.clone();
     let greet = async |env| {
         let credentials = certs.as_deref().map(NodeCerts::load).transpose()?.map(|it| it.credentials());
         let client = wait_until_ready(env, &hosts, credentials).await?;
@@ -110,7 +118,9 @@ pub fn run(settings: &Settings) -> Result<()> {
         };
         drop(client);
         // No one need be reading.
-        stdout().write_all(settings.greeting(&hosts, &urls, &registry, &exports).as_bytes()).ok();
+        stdout()
+            .write_all(settings.greeting(&hosts, &urls, kafka.as_ref(), &registry, &exports).as_bytes())
+            .ok();
         std::future::pending::<Result<Infallible>>().await
     };
     let is_own =
@@ -160,10 +170,10 @@ impl Settings {
     }
 
     /// Fills in the port if 0 was asked for.
-    fn try_out(&self, wanted: &Address) -> Result<Address> {
+    fn try_out(&self, wanted: &Address, flag: &str) -> Result<Address> {
         let address = TcpListener::bind(wanted.as_str()).and_then(|listener| listener.local_addr());
-        let address = address
-            .with_context(|| format!("cannot listen on {wanted}; choose another port with --listen"))?;
+        let address =
+            address.with_context(|| format!("cannot listen on {wanted}; choose another port with {flag}"))?;
         ensure!(
             self.secure || self.insecure || address.ip().is_loopback(),
             "{address} is open to other machines; give --secure, or else --insecure"
@@ -172,11 +182,16 @@ impl Settings {
     }
 
     fn plan(&self) -> Result<Plan> {
-        let first_hosts = self.listen.iter().take(self.hosts.get()).map(|wanted| self.try_out(wanted));
+        let first_hosts =
+            self.listen.iter().take(self.hosts.get()).map(|wanted| self.try_out(wanted, "--listen"));
         let mut flags =
             vec![format!("--log={}", self.log), format!("--log-format={:?}", self.log_format).to_lowercase()];
         let is_usable = |address| self.listens_as_usual() && TcpListener::bind(address).is_ok();
         let http = USUAL_HTTP.into_iter().filter(|(_, address)| is_usable(*address));
+        let kafka = match &self.kafka[..] {
+            [] => Vec::from_iter(is_usable(USUAL_KAFKA).then(|| USUAL_KAFKA.parse()).transpose()?),
+            given => given.iter().map(|wanted| self.try_out(wanted, "--kafka")).collect::<Result<_>>()?,
+        };
         flags.extend(self.config.iter().map(|path| format!("--config={}", path.display())));
         flags.extend(self.insecure.then(|| "--insecure".into()));
         let mut flags = std::collections::BTreeMap::from(Role::ALL.map(|role| (role, flags.clone())));
@@ -188,6 +203,7 @@ impl Settings {
             hosts: self.hosts.get(),
             first_hosts: first_hosts.collect::<Result<_>>()?,
             http: Some(http.map(|(role, address)| Ok((role, address.parse()?))).collect::<Result<_>>()?),
+            kafka: Some(kafka).filter(|_| !self.secure),
             flags,
             ..Plan::new(std::env::current_exe()?, &self.data_dir)
         })
@@ -197,6 +213,7 @@ impl Settings {
         &self,
         hosts: &[Address],
         [api, page]: &[String; 2],
+        kafka: Option<&Address>,
         registry: &str,
         exports: &str,
     ) -> String {
@@ -207,10 +224,12 @@ impl Settings {
                 format!("  export ANABRANCH_CONNECT={}\n", joined(hosts, ",")),
             ),
         };
+        let kafka =
+            kafka.map(|address| format!("Kafka's clients connect to {address}\n")).unwrap_or_default();
         let program = shell_word(std::env::args_os().next().unwrap_or_else(|| "anabranch".into()));
         format!(
             "Anabranch is ready at {address}\nIts HTTP API is at {api}/v1/streams, and its status page at {page}\n\
-             Its data and logs are in {}, and its registry is at {registry}. Ctrl-C stops it. In another terminal, try:\n\n\
+             {kafka}Its data and logs are in {}, and its registry is at {registry}. Ctrl-C stops it. In another terminal, try:\n\n\
              {export}{exports}  {program} stream create greetings\n  echo hello | {program} write greetings\n  \
              {program} read greetings\n  {program} status\n\n",
             self.data_dir.display()

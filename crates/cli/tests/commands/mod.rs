@@ -6,6 +6,7 @@ mod exit_codes;
 mod failed_participant;
 mod faults;
 mod file_store;
+mod kafka;
 mod ordinary_files;
 mod resume;
 mod settings_file;

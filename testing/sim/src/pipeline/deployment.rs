@@ -108,7 +108,9 @@ impl Deployment {
 
     pub fn add_host(&self) {
         let name = format!("host-{}", self.hosts().len());
-        let (node, settings) = (identify(&self.cluster, &name), self.tuning.host.clone());
+        let (node, mut settings) = (identify(&self.cluster, &name), self.tuning.host.clone());
+        let kafka = self.tuning.kafka_memory_bytes.map(|bytes| crate::kafka::settings(&node.address, bytes));
+        settings.kafka = kafka.as_ref().map(|it| it.advertised.clone());
         let (file_stores, world) = (self.file_stores.clone(), self.world().clone());
         let (backend, restarts) = (self.backend.clone(), self.cluster.registry.restarts.clone());
         let host = self.cluster.add(&name, move |env, registry| {
@@ -117,7 +119,9 @@ impl Deployment {
             let (world, restarts, name) = (world.clone(), restarts.clone(), node.name.clone());
             // A storm loses the mount only once, so a host that starts after its return has no excuse.
             let has_returned = world.count(VANISHED_MOUNT) > 0 && !backend.is_swapped();
+            let kafka = kafka.clone().map(|it| crate::kafka::serve(env.clone(), it.advertised.clone(), it));
             async move {
+                let _kafka = kafka.map(|serve| env.spawn(serve));
                 let listener = listen(&env, &node.address).await;
                 let Err(error) =
                     anabranch_host::run(&env, node, registry, Arc::new(storage), listener, settings).await;

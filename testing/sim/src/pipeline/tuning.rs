@@ -16,6 +16,8 @@ pub struct Tuning {
     pub file_stores: usize,
     pub host: anabranch_host::Settings,
     pub controller: anabranch_controller::Settings,
+    /// Gives each host a Kafka listener, with so much.
+    pub kafka_memory_bytes: Option<usize>,
 }
 
 impl Default for Tuning {
@@ -35,6 +37,7 @@ impl Default for Tuning {
             file_stores: 1,
             host: Default::default(),
             controller: Default::default(),
+            kafka_memory_bytes: None,
         }
     }
 }
@@ -48,6 +51,7 @@ impl Tuning {
             file_stores: rng.pick(&[1, 1, 2]),
             host: draw_host(&log, rng),
             controller: draw_controller(&log, rng),
+            kafka_memory_bytes: None,
             shape,
         }
     }

@@ -1,0 +1,84 @@
+//! Runs a host's Kafka listener on a thread of its own, so that no append waits behind it.
+
+use std::net::IpAddr;
+
+use anabranch_model::Address;
+use anabranch_platform::Env;
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use tokio::sync::oneshot;
+
+use crate::node::{NodeArgs, bind};
+
+/// The listener has one part in so many of its host's memory.
+const MEMORY_SHARE: u64 = 8;
+
+#[derive(Args)]
+pub struct KafkaArgs {
+    /// Where to serve Kafka's clients. It takes an eighth of --memory, and cannot be used with --certs
+    #[arg(long, value_name = "HOST:PORT")]
+    kafka: Option<Address>,
+
+    /// Where Kafka's clients reach this host, if not where it listens for them
+    #[arg(long, requires = "kafka", value_name = "HOST:PORT")]
+    kafka_advertise: Option<Address>,
+}
+
+impl KafkaArgs {
+    /// What it takes of the host's.
+    pub fn memory_bytes(&self, host_bytes: u64) -> u64 {
+        self.kafka.as_ref().map_or(0, |_| host_bytes / MEMORY_SHARE)
+    }
+
+    /// Gives the address that clients are told, if there is a listener. `host` is that of the host itself.
+    pub async fn start(&self, node: &NodeArgs, host: &Address, host_bytes: u64) -> Result<Option<Address>> {
+        let Some(wanted) = self.kafka.clone() else { return Ok(None) };
+        ensure!(
+            node.certs().is_none(),
+            "the Kafka listener cannot check tokens, so --kafka cannot be used with --certs"
+        );
+        let ((listening, bound), (serve, allowed)) = (oneshot::channel(), oneshot::channel());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let run =
+            async move {
+                let env = Env::real();
+                let listener = bind(&env, "kafka", &wanted).await;
+                let address = listener.as_ref().map(|it| it.address());
+                listening
+                    .send(address.map_err(|error| {
+                        anyhow::anyhow!("cannot serve Kafka's clients on {wanted}: {error}")
+                    }))
+                    .ok();
+                if let (Ok(listener), Ok(settings)) = (listener, allowed.await) {
+                    let Err(error) = anabranch_kafka::run(env, listener, settings).await;
+                    tracing::error!(%error, "the Kafka listener has stopped");
+                }
+            };
+        std::thread::Builder::new().name("kafka".into()).spawn(move || runtime.block_on(run))?;
+        let bound = bound.await.context("the Kafka listener did not start")??;
+        node.require_safe(&bound)?;
+        let advertised = self.advertised(&bound, host)?;
+        tracing::info!(address = %bound, %advertised, "serving Kafka's clients");
+        let defaults = anabranch_kafka::Settings::new(host.clone(), advertised.clone());
+        serve
+            .send(anabranch_kafka::Settings {
+                memory_bytes: self.memory_bytes(host_bytes) as usize,
+                ..defaults
+            })
+            .ok();
+        Ok(Some(advertised))
+    }
+
+    /// A listener on every interface is reached by the same name as its host.
+    fn advertised(&self, bound: &Address, host: &Address) -> Result<Address> {
+        let split = |address: &'_ Address| {
+            address.as_str().rsplit_once(':').map(|(host, port)| (host.to_owned(), port.to_owned()))
+        };
+        let given = self.kafka_advertise.as_ref().unwrap_or(bound);
+        let is_anywhere = given.host().parse().is_ok_and(|ip: IpAddr| ip.is_unspecified());
+        let name = split(if is_anywhere { host } else { given }).map(|(name, _)| name);
+        let port =
+            [given, bound].into_iter().filter_map(split).map(|(_, port)| port).find(|port| port != "0");
+        Ok(format!("{}:{}", name.unwrap_or_default(), port.unwrap_or_default()).parse()?)
+    }
+}

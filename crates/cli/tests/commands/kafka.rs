@@ -1,0 +1,139 @@
+//! A real Kafka client, kcat, against real hosts.
+
+use std::io::Write;
+use std::net::TcpListener;
+use std::process::{Command, Stdio};
+
+use anabranch_processes::{Plan, Port, Role, wait_for};
+
+use crate::shell::{Running, Shell, numbers};
+
+/// With all its listeners' addresses.
+fn cluster() -> (Shell, String) {
+    let mut shell = Shell::with_plan(&[], |plan| Plan {
+        kafka: Some(Vec::new()),
+        http: Some(Default::default()),
+        ..plan
+    });
+    let brokers = (0..3).map(|index| shell.node(Role::Host, index).kafka.clone().unwrap().to_string());
+    let brokers = Vec::from_iter(brokers).join(",");
+    (shell, brokers)
+}
+
+fn start_kcat(brokers: &str, words: &str) -> Running {
+    let mut command = Command::new("kcat");
+    command.args(["-b", brokers]).args(words.split(' ')).stdin(Stdio::piped()).stdout(Stdio::piped());
+    Running(command.spawn().expect("kcat is installed"))
+}
+
+#[track_caller]
+fn kcat(brokers: &str, input: &str, words: &str) -> Vec<String> {
+    let mut kcat = start_kcat(brokers, words);
+    kcat.0.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+    let lines = kcat.lines().collect();
+    assert!(kcat.0.wait().unwrap().success(), "kcat {words}");
+    lines
+}
+
+#[test]
+fn kcat_and_the_command_read_what_kcat_writes_in_every_codec() {
+    let (shell, brokers) = cluster();
+    let lines = String::from_iter((0..2000).map(|it| format!("{it}{}\n", " and so on".repeat(20))));
+    for codec in ["none", "gzip", "snappy", "lz4", "zstd"] {
+        kcat(
+            &brokers,
+            &lines,
+            &format!(
+                "-P -t {codec} -X compression.codec={codec} -X enable.idempotence=true -X linger.ms=1000"
+            ),
+        );
+        assert!(kcat(&brokers, "", &format!("-C -t {codec} -e -q")).iter().eq(lines.lines()), "{codec}");
+        assert_eq!(shell.run(&format!("read {codec}")), lines.trim_end());
+        let cut = shell.run(&format!("cut {codec}"));
+        let bytes = cut.parse::<anabranch_model::Token>().unwrap().0.positions[0].places[0].offset.0;
+        assert_eq!(bytes < lines.len() as u64 / 2, codec != "none", "{codec} is stored in {bytes} bytes");
+    }
+    assert_eq!(kcat(&brokers, "", "-C -t zstd -o 1234 -c 1 -f %o"), ["1234"]);
+    assert_eq!(kcat(&brokers, "", "-Q -t zstd:0:1"), ["zstd [0] offset 0"]);
+    let part = || shell.run("read lz4 -n 700 --position-file lz4.position");
+    assert_eq!([part(), part(), part()].join("\n"), lines.trim_end());
+}
+
+#[test]
+fn kcat_the_command_and_http_put_a_key_in_the_same_partition() {
+    let (mut shell, brokers) = cluster();
+    shell.run("stream create cards --partitions 7");
+    let of = |writer| String::from_iter((0..20).map(|it| format!("card-{it},{writer}\n")));
+    kcat(&brokers, &of("kcat"), "-P -t cards -K , -H origin=kcat -X partitioner=murmur2_random");
+    shell.pipe(of("command"), "write cards --key-separator ,");
+    let url = format!("http://{}/v1/streams/cards/events", shell.node(Role::Host, 0).http.clone().unwrap());
+    let curl = |words: &[&str]| {
+        String::from_utf8(Command::new("curl").arg("-sf").args(words).output().unwrap().stdout).unwrap()
+    };
+    curl(&[&format!("{url}?key=card-3"), "--data-binary", "http"]);
+
+    let found = kcat(&brokers, "", "-C -t cards -e -q -f %k,%p,%s,%h\\n");
+    let own = Vec::from_iter(found.iter().filter_map(|it| it.strip_prefix("card-3,")?.split_once(',')));
+    assert!(own.iter().map(|it| it.1).eq(["kcat,origin=kcat", "command,", "http,"]), "{found:?}");
+    let places =
+        std::collections::BTreeSet::from_iter(found.iter().map(|it| Vec::from_iter(it.split(',').take(2))));
+    assert_eq!((found.len(), places.len()), (41, 20));
+    assert_eq!(shell.run("read cards --key card-3"), "kcat\ncommand\nhttp");
+    let page: serde_json::Value = serde_json::from_str(&curl(&[&format!("{url}?key=card-3")])).unwrap();
+    assert!(
+        page["events"].as_array().unwrap().iter().map(|it| &it["data"]).eq(["kcat", "command", "http"]),
+        "{page}"
+    );
+    assert_eq!(shell.json("stream describe cards")[0]["partitions"], 7);
+}
+
+#[test]
+fn kcats_records_are_stored_once_and_in_order_through_scales_and_killed_hosts() {
+    let (mut shell, brokers) = cluster();
+    shell.run("stream create numbers --partitions 1");
+    let mut producer =
+        start_kcat(&brokers, "-P -E -t numbers -X enable.idempotence=true -X batch.num.messages=20");
+    let mut input = producer.0.stdin.take().unwrap();
+    for round in 0..6 {
+        input.write_all(numbers(round * 5000..(round + 1) * 5000).as_bytes()).unwrap();
+        let host = &mut shell.node(Role::Host, round as usize % 3).process;
+        host.kill().and_then(|()| host.restart()).unwrap();
+        shell.run(&format!("stream scale numbers {}", 2 + round % 3));
+    }
+    drop(input);
+    assert!(producer.0.wait().unwrap().success());
+    let expected = Vec::from_iter((0..30_000).map(|it| format!("{it}={it}")));
+    assert!(kcat(&brokers, "", "-C -E -t numbers -e -q -f %o=%s\\n") == expected);
+}
+
+#[test]
+fn up_says_where_kafkas_clients_connect_and_leaves_a_port_that_is_taken() {
+    let (native, taken) = (Port::reserve().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let shell = Shell::at(native.address());
+    std::fs::write(shell.folder.path().join("small.toml"), "[log-server]\nbudget = '512MiB'").unwrap();
+    let words = format!("up --config small.toml --hosts 1 --listen {}", shell.hosts);
+    shell.fails("", &format!("{words} --kafka {}", taken.local_addr().unwrap()), "another port with --kafka");
+    shell.fails("", &format!("{words} --kafka 127.0.0.1:0 --secure"), "cannot be used with");
+    let mut up = shell.start(&words);
+    let offered = up
+        .lines()
+        .find_map(|line| line.strip_prefix("Kafka's clients connect to ").map(String::from))
+        .unwrap();
+    assert!(!offered.ends_with(":9092"));
+    kcat(&offered, "hello\n", "-P -t greetings");
+    assert_eq!(shell.run("read greetings"), "hello");
+    drop(up);
+    wait_for("the listener to stop", || Ok(std::net::TcpStream::connect(&offered).err())).unwrap();
+}
+
+#[test]
+fn a_host_with_certificates_opens_no_way_in_without_a_token() {
+    let shell = Shell::at("127.0.0.1:1");
+    let plan = Plan {
+        secure: true,
+        kafka: Some(Vec::new()),
+        ..Plan::new(crate::BINARY, shell.folder.path().join("cluster"))
+    };
+    let refusal = plan.flag(Role::LogServer, "--budget=512MiB").start().err().expect("no host starts");
+    assert!(format!("{refusal:#}").contains("cannot check tokens"), "{refusal:#}");
+}

@@ -1,0 +1,152 @@
+//! Fetch. Any listener serves any partition, and gives the same bytes.
+//!
+//! A client that is told that its offset is out of range jumps to the start or the end, and so repeats or skips records.
+//! That is therefore never said from an old view: a head only moves on, and the end is asked for first.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{join_all, select_all};
+use futures::{StreamExt, stream};
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::fetch_request::FetchPartition;
+use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
+use kafka_protocol::messages::{FetchRequest, FetchResponse};
+use parking_lot::Mutex;
+
+use super::{Answer, wait_of};
+use crate::broker::Broker;
+use crate::failure::{Failure, Outcome, error_fields};
+use crate::partition::Followed;
+use crate::request::Close;
+use crate::topics::Topic;
+use crate::tuning::{CATCH_UP_PATIENCE, MAX_FETCH_BYTES, SCAN_PATIENCE, SCAN_WINDOW_BYTES, SCANS_AT_ONCE};
+
+/// A partition that can be read from the offset asked for.
+struct Wanted {
+    followed: Arc<Followed>,
+    head: i64,
+    offset: i64,
+    limit_bytes: usize,
+    batches: Vec<Bytes>,
+}
+
+pub async fn fetch(broker: Arc<Broker>, request: FetchRequest) -> Result<Answer<FetchResponse>, Close> {
+    // No session is ever begun, so a client that names one must start again without it.
+    if request.session_id != 0 {
+        return Ok(Answer(
+            FetchResponse::default().with_error_code(Code::FetchSessionIdNotFound.code()),
+            None,
+        ));
+    }
+    let (env, limit_bytes) = (&broker.env, bytes_of(request.max_bytes));
+    let deadline = env.now() + wait_of(request.max_wait_ms);
+    let mut found = Vec::new();
+    for asked in &request.topics {
+        let topic = broker.topics.recent(&asked.topic).await;
+        found.extend(asked.partitions.iter().map(|partition| find(&broker, topic.clone(), partition)));
+    }
+    let mut wanted = join_all(found).await;
+    let enough = await_records(&wanted, bytes_of(request.min_bytes));
+    env.timeout(deadline.saturating_duration_since(env.now()), enough).await;
+
+    // The bytes are there twice while the reply is encoded.
+    let (limit_bytes, room) = match cached_bytes(&wanted).map(|bytes| bytes.min(limit_bytes)) {
+        Some(bytes) => (bytes, broker.memory.replies.take(2 * bytes).await),
+        None => {
+            let asked = || wanted.iter().flatten().map(|it| it.limit_bytes);
+            let windows_bytes = asked().count().min(SCANS_AT_ONCE) * SCAN_WINDOW_BYTES as usize;
+            let bytes = asked().sum::<usize>().min(limit_bytes);
+            (bytes, broker.memory.scans.take(2 * bytes + windows_bytes).await)
+        }
+    };
+    let spent = Mutex::new(0);
+    let reads =
+        stream::iter(&mut wanted).for_each_concurrent(SCANS_AT_ONCE, |it| read(it, &spent, limit_bytes));
+    env.timeout(SCAN_PATIENCE, reads).await;
+
+    let mut answers = wanted.into_iter();
+    let topics = request.topics.into_iter().map(|asked| {
+        let partitions =
+            asked.partitions.iter().zip(&mut answers).map(|(asked, it)| answer(asked.partition, it));
+        FetchableTopicResponse::default().with_partitions(partitions.collect()).with_topic(asked.topic)
+    });
+    Ok(Answer(FetchResponse::default().with_responses(topics.collect()), Some(room)))
+}
+
+fn bytes_of(asked: i32) -> usize {
+    (asked.max(0) as usize).min(MAX_FETCH_BYTES)
+}
+
+async fn find(broker: &Broker, topic: Outcome<Arc<Topic>>, asked: &FetchPartition) -> Outcome<Wanted> {
+    let (topic, offset) = (topic?, asked.fetch_offset);
+    let partition = topic.partition(asked.partition)?;
+    let (followed, head) = (broker.partitions.get(&topic, partition), topic.head(partition).offset);
+    let end = match followed.known_end()?.filter(|end| offset <= *end) {
+        Some(end) => end,
+        None => {
+            let behind = || Failure::try_again("the partition's end is not known yet");
+            broker.env.timeout(CATCH_UP_PATIENCE, followed.true_end()).await.ok_or_else(behind)??
+        }
+    };
+    if !(head..=end).contains(&offset) {
+        return Err(Failure::new(Code::OffsetOutOfRange, "the partition has no such offset"));
+    }
+    Ok(Wanted {
+        followed,
+        head,
+        offset,
+        limit_bytes: bytes_of(asked.partition_max_bytes),
+        batches: Vec::new(),
+    })
+}
+
+/// `None` if some must be read from the store.
+fn cached_bytes(wanted: &[Outcome<Wanted>]) -> Option<usize> {
+    wanted.iter().flatten().map(|it| it.followed.cached_bytes(it.offset, it.limit_bytes)).sum()
+}
+
+async fn await_records(wanted: &[Outcome<Wanted>], least_bytes: usize) {
+    loop {
+        let changes = Vec::from_iter(wanted.iter().flatten().map(|it| Box::pin(it.followed.changed())));
+        let has_failed = wanted.iter().any(|it| !it.as_ref().is_ok_and(|it| it.followed.known_end().is_ok()));
+        if has_failed || changes.is_empty() || cached_bytes(wanted).is_none_or(|bytes| bytes >= least_bytes) {
+            return;
+        }
+        select_all(changes).await;
+    }
+}
+
+/// The first batch of a reply may pass the limits, or a large one would stop its consumer for ever.
+async fn read(wanted: &mut Outcome<Wanted>, spent: &Mutex<usize>, total_bytes: usize) {
+    let Ok(Wanted { followed, offset, limit_bytes, batches, .. }) = wanted else { return };
+    // A scan would probably find nothing that fits.
+    if *spent.lock() > total_bytes - total_bytes / 16 && followed.cached_bytes(*offset, 0).is_none() {
+        return;
+    }
+    let mut own_bytes = 0;
+    let read = followed.read(*offset, |batch| {
+        let (mut spent, bytes) = (spent.lock(), batch.bytes().len());
+        let fits = *spent == 0 || (own_bytes + bytes <= *limit_bytes && *spent + bytes <= total_bytes);
+        if fits {
+            (*spent, own_bytes) = (*spent + bytes, own_bytes + bytes);
+            batches.push(batch.bytes().clone());
+        }
+        fits
+    });
+    if let Err(error) = read.await
+        && batches.is_empty()
+    {
+        *wanted = Err(error.into());
+    }
+}
+
+fn answer(index: i32, wanted: Outcome<Wanted>) -> PartitionData {
+    let found = wanted.and_then(|it| Ok((it.followed.known_end()?.unwrap_or(-1), it)));
+    let data = PartitionData::default().with_partition_index(index).with_error_code(error_fields(&found).0);
+    let Ok((end, Wanted { head, batches, .. })) = found else { return data.with_high_watermark(-1) };
+    data.with_high_watermark(end)
+        .with_last_stable_offset(end)
+        .with_log_start_offset(head)
+        .with_records(Some(batches.concat().into()))
+}

@@ -1,0 +1,88 @@
+//! Metadata: the brokers, and each partition's leader. A topic that is asked for may be created, as in Kafka.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anabranch_records::Partition;
+use futures::{StreamExt, stream};
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::metadata_response::{
+    MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
+};
+use kafka_protocol::messages::{MetadataRequest, MetadataResponse, TopicName};
+
+use super::Answer;
+use super::topics::DEFAULT_PARTITIONS;
+use crate::broker::Broker;
+use crate::brokers::{Brokers, Node};
+use crate::failure::Outcome;
+use crate::request::Close;
+use crate::topics::Topic;
+use crate::tuning::LOOKUPS_AT_ONCE;
+
+/// What a topic or a partition takes in a response, before and after that is encoded.
+const ENTRY_BYTES: usize = 256;
+
+pub async fn metadata(
+    broker: Arc<Broker>,
+    request: MetadataRequest,
+    version: i16,
+) -> Result<Answer<MetadataResponse>, Close> {
+    // In the first version, an empty list means all.
+    let asked = request.topics.filter(|topics| version > 0 || !topics.is_empty());
+    let may_create = asked.is_some() && request.allow_auto_topic_creation;
+    let names: BTreeSet<_> = match asked {
+        Some(topics) => topics.into_iter().filter_map(|topic| topic.name).collect(),
+        None => {
+            let topics = broker.client.streams().await?.into_iter().filter(|it| it.partitions.is_some());
+            topics.map(|topic| TopicName(topic.name.to_string().into())).collect()
+        }
+    };
+    let lookups = stream::iter(names).map(|name| find(&broker, name, may_create)).buffered(LOOKUPS_AT_ONCE);
+    let (topics, brokers): (Vec<_>, _) = tokio::join!(lookups.collect(), broker.brokers.fresh());
+    let entries =
+        topics.iter().map(|(_, it)| 1 + it.as_ref().map_or(0, |it| it.description.partitions() as usize));
+    let (brokers, entries) = (brokers?, entries.sum::<usize>());
+    let room = broker.memory.replies.take((brokers.nodes.len() + entries) * ENTRY_BYTES).await;
+    let list = |Node { id, host, port }| {
+        MetadataResponseBroker::default().with_node_id(id).with_host(host).with_port(port)
+    };
+    let response = MetadataResponse::default()
+        .with_brokers(brokers.nodes.iter().cloned().map(list).collect())
+        .with_cluster_id(Some(broker.client.cluster().to_string().into()))
+        // Any of them takes administrative calls.
+        .with_controller_id(brokers.nodes[0].id)
+        .with_topics(topics.into_iter().map(|(name, topic)| describe(&brokers, name, topic)).collect());
+    Ok(Answer(response, Some(room)))
+}
+
+async fn find(broker: &Broker, name: TopicName, may_create: bool) -> (TopicName, Outcome<Arc<Topic>>) {
+    let mut found = broker.topics.fresh(&name).await;
+    if may_create && found.as_ref().is_err_and(|failure| failure.code == Code::UnknownTopicOrPartition) {
+        found = match broker.topics.create(&name, DEFAULT_PARTITIONS, Default::default()).await {
+            Err(failure) if failure.code != Code::TopicAlreadyExists => Err(failure),
+            _ => broker.topics.fresh(&name).await,
+        };
+    }
+    (name, found)
+}
+
+fn describe(brokers: &Brokers, name: TopicName, topic: Outcome<Arc<Topic>>) -> MetadataResponseTopic {
+    let described = MetadataResponseTopic::default().with_name(Some(name));
+    let description = match &topic {
+        Ok(topic) => &topic.description,
+        Err(it) if it.code == Code::NotLeaderOrFollower => {
+            return described.with_error_code(Code::LeaderNotAvailable.code());
+        }
+        Err(failure) => return described.with_error_code(failure.code.code()),
+    };
+    let describe = |partition: Partition| {
+        let leader = brokers.leader(&description.map, partition);
+        MetadataResponsePartition::default()
+            .with_partition_index(partition.index() as i32)
+            .with_leader_id(leader)
+            .with_replica_nodes(vec![leader])
+            .with_isr_nodes(vec![leader])
+    };
+    described.with_partitions(Partition::all(description.partitions()).map(describe).collect())
+}

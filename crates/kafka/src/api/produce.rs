@@ -1,0 +1,172 @@
+//! Produce. A batch is answered once it has been read back from the store, so every `acks` but 0 means "all".
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anabranch_model::Checksum;
+use anabranch_records::{Batch, Partition};
+use bytes::Bytes;
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
+use kafka_protocol::messages::{ProduceRequest, ProduceResponse, TopicName};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::{Pending, Session, wait_of};
+use crate::broker::Broker;
+use crate::failure::{Failure, Outcome, error_fields};
+use crate::partition::Submission;
+use crate::request::{Close, Frame, RequestRoom};
+use crate::topics::Topic;
+use crate::tuning::{CALL_DEADLINE, PIPELINED_REQUESTS};
+
+/// One partition's part of a request.
+struct Part {
+    index: i32,
+    producer: Option<i64>,
+    /// With the partition's first offset.
+    submitted: Outcome<(i64, oneshot::Receiver<Outcome<i64>>)>,
+}
+
+struct Terms {
+    deadline: Instant,
+    fills_window: bool,
+    room: RequestRoom,
+}
+
+pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> Result<Pending, Close> {
+    let (header, session) = (frame.header()?, session.clone());
+    let broker = &session.broker;
+    let (ProduceRequest { acks, timeout_ms, topic_data, .. }, room) = frame.decode(&broker.memory).await?;
+    // The timeout is for copies to be made. A client that gives little still expects its batch to be tried.
+    let terms =
+        Terms { deadline: broker.env.now() + wait_of(timeout_ms).max(CALL_DEADLINE), fills_window, room };
+    let mut topics = Vec::new();
+    for data in topic_data {
+        let topic = match acks {
+            -1..=1 => broker.topics.recent(&data.name).await,
+            _ => Err(Failure::new(Code::InvalidRequiredAcks, "acks must be 0, 1 or all")),
+        };
+        let mut parts = Vec::new();
+        for data in data.partition_data {
+            let records = data.records.unwrap_or_default();
+            let producer = Batch::parse(records.clone()).ok().and_then(|batch| Some(batch.producer()?.id));
+            let submitted = submit(broker, topic.clone(), data.index, records, &terms).await;
+            parts.push(Part { index: data.index, producer, submitted });
+        }
+        topics.push((data.name, parts));
+    }
+    Ok(Box::pin(async move {
+        let mut responses = Vec::new();
+        for (name, parts) in topics {
+            let mut answers = Vec::new();
+            for part in parts {
+                answers.push(answer(&session, &name, part, terms.deadline).await);
+            }
+            responses.push(TopicProduceResponse::default().with_name(name).with_partition_responses(answers));
+        }
+        let has_failed = responses.iter().flat_map(|it| &it.partition_responses).any(|it| it.error_code != 0);
+        match acks {
+            // That is the only way to tell the client to look for the leader again.
+            0 if has_failed => Err("a batch that wanted no answer has failed".into()),
+            0 => Ok(None),
+            _ => Ok(Some(
+                header.reply(&ProduceResponse::default().with_responses(responses), None)?.within(terms.room),
+            )),
+        }
+    }))
+}
+
+async fn submit(
+    broker: &Broker,
+    topic: Outcome<Arc<Topic>>,
+    index: i32,
+    records: Bytes,
+    terms: &Terms,
+) -> Outcome<(i64, oneshot::Receiver<Outcome<i64>>)> {
+    let (topic, partition) = require_leader(broker, topic?, index).await?;
+    let batch = Batch::from_producer(records);
+    // A few bytes can take long to unpack, and a request can have thousands of batches.
+    if batch.is_err() || batch.as_ref().is_ok_and(Batch::is_compressed) {
+        tokio::task::yield_now().await;
+    }
+    let batch = batch.inspect_err(|_| broker.env.count("kafka_batch_refused"))?;
+    if batch.is_transactional() {
+        return Err(Failure::new(Code::InvalidRecord, "this cluster does not serve Kafka's transactions"));
+    }
+    let (submission, answered) =
+        Submission::new(batch, terms.deadline, terms.fills_window, terms.room.clone());
+    broker.partitions.get(&topic, partition).submit(submission);
+    Ok((topic.head(partition).offset, answered))
+}
+
+/// Two listeners that write to one partition do no harm, but each keeps making the other start again.
+async fn require_leader(broker: &Broker, topic: Arc<Topic>, index: i32) -> Outcome<(Arc<Topic>, Partition)> {
+    let brokers = broker.brokers.recent().await?;
+    if let Ok(partition) = topic.partition(index)
+        && brokers.leader(&topic.description.map, partition) == brokers.own
+    {
+        return Ok((topic, partition));
+    }
+    let (topic, brokers) =
+        tokio::join!(broker.topics.fresh(topic.stream.name().as_str()), broker.brokers.fresh());
+    let (topic, brokers) = (topic?, brokers?);
+    let partition = topic.partition(index)?;
+    match brokers.leader(&topic.description.map, partition) == brokers.own {
+        true => Ok((topic, partition)),
+        false => Err(Failure::try_again("another broker leads the partition")),
+    }
+}
+
+async fn answer(
+    session: &Session,
+    topic: &TopicName,
+    part: Part,
+    deadline: Instant,
+) -> PartitionProduceResponse {
+    let env = &session.broker.env;
+    let stored = async {
+        let (head, answered) = part.submitted?;
+        let answer = env.timeout(deadline.saturating_duration_since(env.now()), answered).await;
+        Ok((answer.and_then(Result::ok).unwrap_or_else(|| Err(Failure::in_doubt())), head))
+    };
+    let (mut outcome, head) = stored.await.unwrap_or_else(|failure| (Err(failure), -1));
+    if let Some(producer) = part.producer {
+        session.failed_batches.note((producer, Checksum::of(topic.as_bytes()).0, part.index), &mut outcome);
+    }
+    let (code, message) = error_fields(&outcome);
+    PartitionProduceResponse::default()
+        .with_index(part.index)
+        .with_base_offset(outcome.unwrap_or(-1))
+        .with_log_start_offset(head)
+        .with_error_code(code)
+        .with_error_message(message)
+}
+
+/// The producers and partitions whose last batch on a connection has failed in a way that the client retries.
+///
+/// A client that is told that it is unknown starts again under a new epoch. If that were only because its first batch had
+/// failed, which may yet be stored, it could be stored twice. So the batches behind one are told that they are out of order.
+#[derive(Default)]
+pub struct FailedBatches(Mutex<BTreeSet<(i64, u32, i32)>>);
+
+impl FailedBatches {
+    fn note(&self, key: (i64, u32, i32), outcome: &mut Outcome<i64>) {
+        let mut failed = self.0.lock();
+        match outcome {
+            Err(failure) if failure.code == Code::UnknownProducerId => {
+                if failed.contains(&key) {
+                    *failure = Failure::new(Code::OutOfOrderSequenceNumber, "the batch before it has failed");
+                }
+            }
+            Err(failure) if failure.code.is_retriable() => {
+                if failed.len() >= 2 * PIPELINED_REQUESTS {
+                    failed.pop_first();
+                }
+                failed.insert(key);
+            }
+            _ => drop(failed.remove(&key)),
+        }
+    }
+}

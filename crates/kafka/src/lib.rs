@@ -1,0 +1,28 @@
+//! Serves Kafka's protocol. One listener runs beside each host, and is a client of the store with a node's rights.
+//!
+//! A listener keeps nothing that must last. A record's offset is found by counting its partition's stored batches, so
+//! every listener gives the same, and which one leads a partition is only a hint.
+//!
+//! | module | its job |
+//! | --- | --- |
+//! | `connection`, `request`, `memory` | frames, their order, and the limits on what clients can make a listener hold |
+//! | `api` | one file for each of Kafka's calls. Every request passes through `api::take` |
+//! | `brokers`, `topics` | what is known of the cluster, which may be a little old |
+//! | `partition` | counts a partition's records, and stores each producer's batch once |
+//! | `retention` | tells the controller the offsets at which expired records end |
+
+mod api;
+mod broker;
+mod brokers;
+mod cached;
+mod connection;
+mod failure;
+mod memory;
+mod partition;
+mod request;
+mod retention;
+mod topics;
+mod tuning;
+
+pub use broker::{Settings, run};
+pub use partition::CHECKPOINTS_STREAM;

@@ -1,0 +1,261 @@
+//! A partition's task. It counts all that is stored, and sends what producers submit.
+//!
+//! It writes only to the segment that it is reading. So it has counted every earlier segment to its sealed end, and no
+//! batch that was stored before a scale can be stored again after it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_client::{Chain, ChainEnd};
+use anabranch_model::{Error, Offset, Result, Segment, SegmentId};
+use anabranch_platform::{Backoff, Task};
+use futures::future::{BoxFuture, Fuse, FusedFuture, OptionFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+
+use super::counter::{Checkpoint, Counted, Counter};
+use super::log::{Log, distance_bytes};
+use super::pipeline::Pipeline;
+use super::saved::Saved;
+use super::{Context, Followed};
+use crate::tuning::*;
+
+/// The number of the last probe that had begun when some appends were sent, and each one's link and whether it was stored.
+type Flight = BoxFuture<'static, (u64, Vec<(u64, Result<bool>)>)>;
+
+struct Follower {
+    context: Arc<Context>,
+    followed: Arc<Followed>,
+    chain: Chain,
+    counter: Counter,
+    pipeline: Pipeline,
+    /// Where the last batch with a link lies in this segment.
+    last_link_at: Option<Offset>,
+    /// Nothing is sent until this probe is done. It follows each change of segment, and each append that has gone wrong.
+    sends_after: u64,
+    is_paused: bool,
+    backoff: Backoff,
+    probe: Fuse<BoxFuture<'static, (Segment, Result<ChainEnd>)>>,
+    /// The answer to the latest probe, until that much has been counted.
+    target: Option<(SegmentId, ChainEnd)>,
+    flights: FuturesUnordered<Flight>,
+    loading: Fuse<BoxFuture<'static, Option<Saved>>>,
+    last_save: Save,
+}
+
+struct Save {
+    end: Checkpoint,
+    at: Instant,
+    bytes: u64,
+    task: Option<Task>,
+}
+
+pub async fn run(context: Arc<Context>, followed: Arc<Followed>) {
+    let (env, head) = (context.env.clone(), followed.state.lock().log.head());
+    let (store, own) = (context.clone(), followed.clone());
+    let mut loading =
+        async move { store.saved.load(&store.env, &own.stream, own.partition).await }.boxed().fuse();
+    let saved = env.timeout(CHECKPOINTS_PATIENCE, &mut loading).await.flatten();
+    let saved = saved.filter(|saved| saved.end.rank() >= head.rank());
+    let from = saved.as_ref().map_or(head, |saved| saved.end);
+    let mut follower = Follower {
+        chain: Chain::new(&followed.stream, followed.partition.index() as u16),
+        counter: Counter::new(&followed.stream, from, window_bytes(&context)),
+        pipeline: Pipeline::new(followed.partition),
+        last_link_at: None,
+        sends_after: 1,
+        is_paused: true,
+        backoff: Backoff::default(),
+        probe: Fuse::terminated(),
+        target: None,
+        flights: FuturesUnordered::new(),
+        loading,
+        last_save: Save { end: from, at: env.now(), bytes: 0, task: None },
+        context,
+        followed,
+    };
+    saved.into_iter().for_each(|saved| follower.adopt(saved));
+    let Err(error) = follower.follow().await;
+    tracing::info!(topic = %follower.followed.stream.name(), partition = %follower.followed.partition, %error, "stopped following a partition");
+    follower.pipeline.fail(&error.clone().into());
+    follower.followed.fail(error);
+}
+
+fn window_bytes(context: &Context) -> u32 {
+    (context.share_bytes() / 2).clamp(FOLLOW_WINDOW_BYTES.0, FOLLOW_WINDOW_BYTES.1) as u32
+}
+
+impl Follower {
+    async fn follow(&mut self) -> Result<Infallible> {
+        loop {
+            self.step();
+            let segment = self.counter.reached().place.segment;
+            tokio::select! {
+                biased;
+                (segment, end) = &mut self.probe => self.note_probed(segment, end)?,
+                Some((probe, outcomes)) = self.flights.next() => self.note_answered(probe, outcomes)?,
+                saved = &mut self.loading => self.skip_to(saved),
+                counted = self.counter.next() => self.note_counted(segment, counted?),
+                () = self.followed.nudge.notified() => {}
+            }
+        }
+    }
+
+    fn step(&mut self) {
+        let (followed, env, reached) =
+            (self.followed.clone(), self.context.env.clone(), self.counter.reached());
+        let mut state = followed.state.lock();
+        self.pipeline.add(state.submitted.drain(..), env.now());
+        if let Some(is_done) = self.reach_target(reached) {
+            if is_done {
+                state.probes.done = state.probes.begun;
+                self.loading = Fuse::terminated();
+                followed.changed.notify_waiters();
+            } else {
+                self.begin_probe(Duration::ZERO);
+            }
+        }
+        let mut wanted = state.probes.wanted.max(self.sends_after);
+        if state.probes.done >= self.sends_after {
+            if std::mem::take(&mut self.is_paused) {
+                self.pipeline.send_again();
+            }
+            wanted = wanted.max(self.pipeline.admit(reached.offset, state.probes.done, &env).unwrap_or(0));
+            self.send(reached.place.segment, state.probes.begun);
+        }
+        if state.probes.done == state.probes.begun && wanted > state.probes.done {
+            state.probes.begun += 1;
+            self.begin_probe(Duration::ZERO);
+        }
+        let share_bytes = self.context.share_bytes();
+        state.log.trim_cache(share_bytes);
+        let (least, most) = PRODUCERS_PER_PARTITION;
+        let most = (share_bytes / 2 / MEMORY_BYTES_PER_PRODUCER).clamp(least, most);
+        (0..self.pipeline.producers.trim(most, env.wall_clock()))
+            .for_each(|_| env.count("kafka_producer_evicted"));
+        self.save_if_due(&state.log);
+    }
+
+    /// It takes the place of any that is under way.
+    fn begin_probe(&mut self, pause: Duration) {
+        let (chain, segment) = (self.chain.clone(), self.counter.reached().place.segment);
+        let pause = OptionFuture::from((!pause.is_zero()).then(|| self.context.env.sleep(pause)));
+        self.probe =
+            pause.then(move |_| async move { (segment, chain.end_in(segment).await) }).boxed().fuse();
+        self.target = None;
+    }
+
+    fn note_probed(&mut self, segment: Segment, end: Result<ChainEnd>) -> Result<()> {
+        // The reader will find out whether the segment has been forgotten, or the topic deleted.
+        let forgotten = ChainEnd { link: 0, length: Offset(0), is_sealed: true };
+        let end = end
+            .or_else(|error| if matches!(error, Error::NotFound(_)) { Ok(forgotten) } else { Err(error) })?;
+        self.target = Some((segment.id, end));
+        Ok(())
+    }
+
+    /// Once all that the probe found has been counted, gives whether that was the end. If not, the segment was sealed.
+    fn reach_target(&mut self, Checkpoint { place, .. }: Checkpoint) -> Option<bool> {
+        let (segment, end) = self.target.take_if(|(segment, end)| {
+            place.segment.id > *segment || (!end.is_sealed && place.offset >= end.length)
+        })?;
+        // The batch that set the container's link may have expired, or the container may have been restored without one.
+        if place.segment.id == segment && self.last_link_at < Some(end.length) {
+            self.pipeline.set_link(end.link, &self.context.env);
+        }
+        Some(!end.is_sealed)
+    }
+
+    fn note_counted(&mut self, segment: Segment, counted: Vec<Counted>) {
+        let (followed, reached) = (self.followed.clone(), self.counter.reached());
+        let mut state = followed.state.lock();
+        if !counted.is_empty() {
+            followed.changed.notify_waiters();
+        }
+        for batch in counted {
+            self.pipeline.note_counted(&batch, &self.context.env);
+            self.last_link_at = batch.link.map(|_| batch.from.place.offset).or(self.last_link_at);
+            self.backoff.reset();
+            state.log.add(batch);
+        }
+        state.log.advance(reached);
+        if reached.place.segment != segment {
+            self.pipeline.begin_segment();
+            self.last_link_at = None;
+            (self.sends_after, self.is_paused) = (state.probes.begun + 1, true);
+        }
+    }
+
+    fn send(&mut self, segment: Segment, probe: u64) {
+        let appends = self.pipeline.take_due();
+        if !appends.is_empty() {
+            let links = Vec::from_iter(appends.iter().map(|append| append.link));
+            let outcomes = self.chain.append(segment, appends);
+            self.flights
+                .push(async move { (probe, links.into_iter().zip(outcomes.await).collect()) }.boxed());
+        }
+    }
+
+    /// After any trouble, a probe shows what has been stored, and the rest is sent again.
+    fn note_answered(&mut self, probe: u64, outcomes: Vec<(u64, Result<bool>)>) -> Result<()> {
+        let Some((link, outcome)) = outcomes.into_iter().find(|(_, outcome)| *outcome != Ok(true)) else {
+            return Ok(());
+        };
+        if let Err(error) = outcome
+            && error.is_refusal()
+        {
+            // No earlier copy can have been stored either.
+            if matches!(error, Error::TooLarge { .. }) {
+                self.pipeline.refuse(link, &error.clone().into());
+            }
+            return Err(error);
+        }
+        if probe >= self.sends_after {
+            self.context.env.count("kafka_append_not_stored");
+            let mut state = self.followed.state.lock();
+            (self.sends_after, self.is_paused) = (state.probes.begun + 1, true);
+            state.probes.begun += 1;
+            drop(state);
+            let pause = self.backoff.next_pause(&self.context.env);
+            self.begin_probe(pause);
+        }
+        Ok(())
+    }
+
+    /// For checkpoints that have come late, while it is still far behind.
+    fn skip_to(&mut self, saved: Option<Saved>) {
+        if let Some(saved) = saved.filter(|saved| saved.end.rank() > self.counter.reached().rank()) {
+            self.counter = Counter::new(&self.followed.stream, saved.end, window_bytes(&self.context));
+            self.adopt(saved);
+            self.begin_probe(Duration::ZERO);
+        }
+    }
+
+    fn adopt(&mut self, Saved { stretches, end, producers, .. }: Saved) {
+        self.context.env.count("kafka_checkpoints_loaded");
+        let log = &mut self.followed.state.lock().log;
+        let head = std::mem::replace(log, Log::resumed(stretches, end)).head();
+        log.drop_before(head);
+        (self.pipeline.producers, self.last_link_at, self.last_save.end) = (producers, None, end);
+    }
+
+    fn save_if_due(&mut self, log: &Log) {
+        let (Save { end, at, bytes, task }, now) = (&mut self.last_save, self.context.env.now());
+        let is_due = distance_bytes(*end, log.end) >= CHECKPOINT_BYTES.max(*bytes * GROWTH_PER_SAVED_BYTE)
+            && now >= *at + SHORTEST_SAVE_INTERVAL
+            && self.loading.is_terminated();
+        if !is_due || task.as_mut().is_some_and(|task| task.now_or_never().is_none()) {
+            return;
+        }
+        let (context, followed) = (self.context.clone(), self.followed.clone());
+        let saved = context.saved.encode(&followed.stream, log, &self.pipeline.producers);
+        (*end, *at, *bytes) = (log.end, now, saved.len() as u64);
+        *task = Some(self.context.env.spawn(async move {
+            match context.saved.save(followed.stream.name(), followed.partition, saved).await {
+                Ok(()) => context.env.count("kafka_checkpoints_saved"),
+                Err(error) => tracing::warn!(%error, "cannot save a partition's checkpoints"),
+            }
+        }));
+    }
+}

@@ -1,0 +1,197 @@
+//! A partition's batches on their way to the store. No I/O happens here.
+//!
+//! Each append names the *link* of the batch that it must follow, and is stored only if that is still the partition's
+//! last. Links are random and never come back. So a batch is stored only if all that it was judged by is still true,
+//! whichever listeners think that they lead, and however late a copy of it arrives.
+//!
+//! What became of a batch is learnt only by reading the partition:
+//!
+//! | what is read next | the batches that were sent |
+//! | --- | --- |
+//! | the first of them | It is answered, with the offset that it was counted at. |
+//! | a batch with another link, or the end of a sealed segment | None of them ever will be stored. They are judged again. |
+//! | a native writer's batch, which has no link | They are not affected. |
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use anabranch_client::ChainedEvent;
+use anabranch_platform::Env;
+use anabranch_records::{Batch, Partition, Producer, StoredBatch};
+use kafka_protocol::ResponseError as Code;
+use tokio::sync::oneshot;
+
+use super::counter::Counted;
+use super::producers::{Producers, Verdict};
+use crate::failure::{Failure, Outcome};
+use crate::request::RequestRoom;
+use crate::tuning::{MAX_SENT_BATCHES, MAX_SENT_BYTES};
+
+/// A batch that a producer wants stored. If it is dropped unanswered, the outcome is unknown.
+pub struct Submission {
+    batch: Batch,
+    /// It is not sent after this.
+    deadline: Instant,
+    /// Its producer can send no more until it has an answer.
+    fills_window: bool,
+    /// The first probe that begins after it has arrived.
+    pub(super) probe: u64,
+    answer: oneshot::Sender<Outcome<i64>>,
+    _room: RequestRoom,
+}
+
+impl Submission {
+    /// The answer is its first offset.
+    pub fn new(
+        batch: Batch,
+        deadline: Instant,
+        fills_window: bool,
+        room: RequestRoom,
+    ) -> (Self, oneshot::Receiver<Outcome<i64>>) {
+        let (answer, answered) = oneshot::channel();
+        (Self { batch, deadline, fills_window, probe: 0, answer, _room: room }, answered)
+    }
+
+    pub(super) fn finish(self, outcome: Outcome<i64>) {
+        self.answer.send(outcome).ok();
+    }
+}
+
+struct Sent {
+    append: ChainedEvent,
+    producer: Option<Producer>,
+    /// Where it ends, unless a native writer comes between.
+    end_offset: i64,
+    /// The batch, and any repeats of it that have come meanwhile.
+    submissions: Vec<Submission>,
+}
+
+pub struct Pipeline {
+    partition: Partition,
+    pub producers: Producers,
+    /// The chain's, as far as the segment has been counted.
+    link: u64,
+    waiting: VecDeque<Submission>,
+    /// Each follows the one before, and the first follows `link`.
+    sent: VecDeque<Sent>,
+    sent_bytes: usize,
+    /// How many of the last of those are yet to go out.
+    due: usize,
+}
+
+impl Pipeline {
+    pub fn new(partition: Partition) -> Self {
+        let (producers, waiting, sent) = Default::default();
+        Self { partition, producers, link: 0, waiting, sent, sent_bytes: 0, due: 0 }
+    }
+
+    pub fn add(&mut self, submissions: impl IntoIterator<Item = Submission>, now: Instant) {
+        self.waiting.extend(submissions);
+        while self.waiting.pop_front_if(|submission| submission.deadline <= now).is_some() {}
+    }
+
+    pub fn note_counted(&mut self, Counted { batch, link, .. }: &Counted, env: &Env) {
+        let Some(link) = *link else { return };
+        if let Some(producer) = batch.producer() {
+            self.producers.note(producer, batch.first_offset(), env.wall_clock());
+        }
+        if let Some(sent) = self.sent.pop_front_if(|sent| sent.append.link == link) {
+            self.sent_bytes -= sent.append.event.encoded().len();
+            self.due = self.due.min(self.sent.len());
+            sent.submissions.into_iter().for_each(|submission| submission.finish(Ok(batch.first_offset())));
+        }
+        self.set_link(link, env);
+    }
+
+    pub fn set_link(&mut self, link: u64, env: &Env) {
+        self.link = link;
+        if self.sent.front().is_some_and(|first| first.append.previous != link) {
+            env.count("kafka_batches_overtaken");
+            self.take_back();
+        }
+    }
+
+    /// The last segment has been counted to its end, and every chain begins afresh in the next.
+    pub fn begin_segment(&mut self) {
+        self.link = 0;
+        self.take_back();
+    }
+
+    fn take_back(&mut self) {
+        let submissions = self.sent.drain(..).flat_map(|sent| sent.submissions);
+        submissions.rev().for_each(|submission| self.waiting.push_front(submission));
+        (self.sent_bytes, self.due) = (0, 0);
+    }
+
+    /// Judges what is waiting, in order. Gives the number of a probe, if the next can only be refused after that.
+    pub fn admit(&mut self, end_offset: i64, probes_done: u64, env: &Env) -> Option<u64> {
+        while self.sent.len() < MAX_SENT_BATCHES
+            && self.sent_bytes < MAX_SENT_BYTES
+            && let Some(submission) = self.waiting.pop_front()
+        {
+            let producer = submission.batch.producer();
+            let mut own = self
+                .sent
+                .iter_mut()
+                .filter(|it| it.producer.zip(producer).is_some_and(|(a, b)| a.id == b.id));
+            let mut last_sent = None;
+            if let Some(same) = own.find(|it| *last_sent.insert(it.producer) == producer) {
+                same.submissions.push(submission);
+                continue;
+            }
+            match producer.map_or(Verdict::Store, |it| self.producers.judge(it, last_sent.flatten())) {
+                Verdict::Store => self.send(submission, end_offset, env),
+                Verdict::StoredAt(offset) => {
+                    env.count("kafka_batch_repeated");
+                    submission.finish(Ok(offset));
+                }
+                Verdict::StoredLongAgo => submission
+                    .finish(Err(Failure::new(Code::DuplicateSequenceNumber, "the batch is stored already"))),
+                Verdict::Refuse(failure) if submission.probe <= probes_done => {
+                    submission.finish(Err(failure))
+                }
+                Verdict::Refuse(_) => {
+                    self.waiting.push_front(submission);
+                    return self.waiting.front().map(|submission| submission.probe);
+                }
+            }
+        }
+        None
+    }
+
+    fn send(&mut self, submission: Submission, end_offset: i64, env: &Env) {
+        let last = self.sent.back();
+        let previous = last.map_or(self.link, |it| it.append.link);
+        let batch = submission.batch.at_offset(last.map_or(end_offset, |it| it.end_offset.max(end_offset)));
+        let (producer, end_offset, link) = (batch.producer(), batch.end_offset(), env.random().max(1));
+        match (StoredBatch { partition: self.partition, batch, link: Some(link) }).to_event() {
+            Ok(event) => {
+                (self.sent_bytes, self.due) = (self.sent_bytes + event.encoded().len(), self.due + 1);
+                let append = ChainedEvent { previous, link, event, is_urgent: submission.fills_window };
+                self.sent.push_back(Sent { append, producer, end_offset, submissions: vec![submission] });
+            }
+            Err(error) => submission.finish(Err(error.into())),
+        }
+    }
+
+    pub fn take_due(&mut self) -> Vec<ChainedEvent> {
+        let first = self.sent.len() - std::mem::take(&mut self.due);
+        self.sent.range(first..).map(|sent| sent.append.clone()).collect()
+    }
+
+    /// They keep their links, so it does not matter if the first copies still arrive.
+    pub fn send_again(&mut self) {
+        self.due = self.sent.len();
+    }
+
+    /// Tells a batch's producer that the container will not take it.
+    pub fn refuse(&mut self, link: u64, failure: &Failure) {
+        let refused = self.sent.iter_mut().filter(|sent| sent.append.link == link);
+        refused.flat_map(|sent| sent.submissions.drain(..)).for_each(|it| it.finish(Err(failure.clone())));
+    }
+
+    /// Those that have been sent are left in doubt.
+    pub fn fail(self, failure: &Failure) {
+        self.waiting.into_iter().for_each(|submission| submission.finish(Err(failure.clone())));
+    }
+}

@@ -1,0 +1,126 @@
+//! The topics that clients have lately named.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anabranch_client::{Client, Stream, TopicDescription};
+use anabranch_model::{Error, Place, Result, Retention, StreamName, StreamSettings};
+use anabranch_platform::Env;
+use anabranch_records::Partition;
+use futures::FutureExt;
+use kafka_protocol::ResponseError as Code;
+use parking_lot::Mutex;
+
+use crate::CHECKPOINTS_STREAM;
+use crate::cached::Cached;
+use crate::failure::{Failure, Outcome};
+use crate::partition::Checkpoint;
+use crate::tuning::IDLE_PARTITION_TIMEOUT;
+
+pub struct Topic {
+    pub stream: Stream,
+    pub description: TopicDescription,
+}
+
+impl Topic {
+    pub fn partition(&self, index: i32) -> Outcome<Partition> {
+        let missing = || format!("{} has no partition {index}", self.stream.name());
+        Partition::new(index, self.description.partitions())
+            .ok_or_else(|| Failure::new(Code::UnknownTopicOrPartition, missing()))
+    }
+
+    /// Where a partition's oldest record is.
+    pub fn head(&self, partition: Partition) -> Checkpoint {
+        let TopicDescription { head, head_offsets, .. } = &self.description;
+        let place = Place::overlapping(&head.places, partition.keys())[0];
+        Checkpoint {
+            offset: head_offsets[partition.index() as usize],
+            place: Place { range: partition.keys(), ..place },
+        }
+    }
+}
+
+pub struct Topics {
+    env: Env,
+    client: Client,
+    named: Mutex<BTreeMap<StreamName, Arc<Cached<Topic>>>>,
+}
+
+impl Topics {
+    pub fn new(env: &Env, client: &Client) -> Self {
+        Self { env: env.clone(), client: client.clone(), named: Mutex::default() }
+    }
+
+    /// See [`Cached::recent`].
+    pub async fn recent(&self, name: &str) -> Outcome<Arc<Topic>> {
+        self.get(name, false).await
+    }
+
+    /// See [`Cached::fresh`].
+    pub async fn fresh(&self, name: &str) -> Outcome<Arc<Topic>> {
+        self.get(name, true).await
+    }
+
+    /// For a call that changes a topic, or that must see an earlier change. It waits for the controller.
+    pub async fn latest(&self, name: &str) -> Outcome<Topic> {
+        open(self.client.clone(), parse_name(name)?).await.map_err(not_opened)
+    }
+
+    async fn get(&self, name: &str, must_be_fresh: bool) -> Outcome<Arc<Topic>> {
+        let name = parse_name(name)?;
+        let cached =
+            self.named.lock().entry(name.clone()).or_insert_with(|| self.cache(name.clone())).clone();
+        // Names that mean nothing must take no memory, even if the request is given up.
+        let cached = scopeguard::guard(cached, |cached| {
+            if cached.is_unknown() {
+                self.forget(&name);
+            }
+        });
+        let found = if must_be_fresh { cached.fresh().await } else { cached.recent().await };
+        found.map_err(not_opened)
+    }
+
+    fn cache(&self, name: StreamName) -> Arc<Cached<Topic>> {
+        let client = self.client.clone();
+        Arc::new(Cached::new(&self.env, move |_| open(client.clone(), name.clone()).boxed()))
+    }
+
+    pub async fn create(&self, name: &str, partitions: u32, retention: Retention) -> Outcome<()> {
+        let (name, settings) = (parse_name(name)?, StreamSettings { retention, ..Default::default() });
+        self.client.create_topic(name.as_str(), partitions, None, settings).await?;
+        self.forget(&name);
+        Ok(())
+    }
+
+    /// The next request asks the controller.
+    pub fn forget(&self, name: &StreamName) {
+        self.named.lock().remove(name);
+    }
+
+    pub fn drop_idle(&self) {
+        let now = self.env.now();
+        self.named.lock().retain(|_, it| it.asked_at().is_some_and(|at| now < at + IDLE_PARTITION_TIMEOUT));
+    }
+}
+
+async fn open(client: Client, name: StreamName) -> Result<Topic> {
+    client.topic(name.as_str()).await.map(|(stream, description)| Topic { stream, description })
+}
+
+fn not_opened(error: Error) -> Failure {
+    match error {
+        // It is another kind of stream.
+        Error::Invalid(_) => Failure::new(Code::InvalidTopicException, error),
+        _ => error.into(),
+    }
+}
+
+pub fn parse_name(name: &str) -> Outcome<StreamName> {
+    let invalid = |why: &dyn ToString| Failure::new(Code::InvalidTopicException, why.to_string());
+    match name.parse::<StreamName>().map_err(|error| invalid(&error))? {
+        name if name.as_changelog().is_some() || name.as_str() == CHECKPOINTS_STREAM => {
+            Err(invalid(&format!("the name {name} is kept for the store's own use")))
+        }
+        name => Ok(name),
+    }
+}

@@ -1,0 +1,79 @@
+//! Every limit and timer of the listener, with its reason.
+
+use std::time::Duration;
+
+/// Twice the largest batch. Kafka's clients send 1 MB by default.
+pub const MAX_PRODUCE_BYTES: usize = 16 << 20;
+/// Any other request is only names and numbers.
+pub const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// A request takes far more memory once it is decoded, so its fields are limited too. These name about 15,000 partitions.
+pub const MAX_REQUEST_FIELDS: usize = 128 << 10;
+pub const MEMORY_BYTES_PER_FIELD: usize = 64;
+/// A request up to this size is read before room is found for it, so a stalled sender of one holds up no one else.
+pub const SMALL_REQUEST_BYTES: usize = 32 << 10;
+pub const READ_BUFFER_BYTES: usize = 8 << 10;
+pub const MEMORY_BYTES_PER_CONNECTION: usize = 48 << 10;
+/// A frame that has begun must get through in this time, since it holds room that others may be waiting for.
+pub const FRAME_TIMEOUT: Duration = Duration::from_secs(30);
+/// As in Kafka, whose clients close theirs a minute sooner.
+pub const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(600);
+/// Produce requests on one connection that may be unanswered at once.
+pub const PIPELINED_REQUESTS: usize = 128;
+/// An idempotent producer has no more than this in flight, and the latest so many of its batches are remembered.
+pub const PRODUCER_WINDOW: usize = 5;
+/// Whatever a request asks for, it is kept no longer than this.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
+
+/// A fetch gives no more than this, unless its first batch is larger.
+pub const MAX_FETCH_BYTES: usize = 8 << 20;
+/// How many partitions one request reads from the store at once, and how far ahead in each.
+pub const SCANS_AT_ONCE: usize = 8;
+pub const SCAN_WINDOW_BYTES: u32 = 512 << 10;
+/// A fetch then answers with what it has. The next one goes on from where its scans had got to.
+pub const SCAN_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a fetch waits for a partition's true end, before it answers for the others.
+pub const CATCH_UP_PATIENCE: Duration = Duration::from_secs(2);
+/// It is well within a client's timeout for a request, so that the client hears why it failed.
+pub const CALL_DEADLINE: Duration = Duration::from_secs(10);
+/// How many topics one request looks up at once.
+pub const LOOKUPS_AT_ONCE: usize = 16;
+
+/// What is known of a topic or of the brokers is asked for again, in the background, once it is this old.
+pub const USABLE_FOR: Duration = Duration::from_secs(1);
+/// Where it matters, it is no older than this. So a crowd of clients costs the controller a few calls a second.
+pub const FRESH_FOR: Duration = Duration::from_millis(100);
+/// While the controller is away, requests wait this long, and then make do with what is known.
+pub const REFRESH_PATIENCE: Duration = Duration::from_millis(500);
+/// A host can restart with another Kafka address, too quickly for the routes to change.
+pub const ADDRESSES_USABLE_FOR: Duration = Duration::from_secs(10);
+/// A topic or a partition that no client has named for so long is dropped from memory.
+pub const IDLE_PARTITION_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// A partition's subscription may have this much on its way, at the least and at the most.
+pub const FOLLOW_WINDOW_BYTES: (usize, usize) = (32 << 10, 1 << 20);
+/// A listener follows at least so many partitions, however little memory it has.
+pub const LEAST_FOLLOWED_PARTITIONS: usize = 1024;
+/// The most batches of one partition that are on their way to its container, and their size.
+pub const MAX_SENT_BATCHES: usize = 1024;
+pub const MAX_SENT_BYTES: usize = 8 << 20;
+
+/// Checkpoints are this far apart in a segment, so a seek reads about this much, until the partition has too many.
+pub const CHECKPOINT_BYTES: u64 = 4 << 20;
+pub const MAX_CHECKPOINTS: usize = 1024;
+/// Where its latest scans ended, so that a consumer which is behind reads nothing twice.
+pub const MAX_BOOKMARKS: usize = 32;
+/// A partition's checkpoints are saved once its segment has grown by so many times their size, but no oftener than this.
+pub const GROWTH_PER_SAVED_BYTE: u64 = 128;
+pub const SHORTEST_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Counting begins at the head if the saved checkpoints have not come by then. They still cut it short if they come later.
+pub const CHECKPOINTS_PATIENCE: Duration = Duration::from_millis(500);
+
+/// A partition forgets a producer that has been silent for so long.
+pub const PRODUCERS_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
+/// How many producers a partition remembers, by the memory that there is. The most still fit in one event.
+pub const PRODUCERS_PER_PARTITION: (usize, usize) = (64, 50_000);
+pub const MEMORY_BYTES_PER_PRODUCER: usize = 200;
+
+/// Retention gives up on a topic, for this round, if it cannot be read for so long.
+pub const RETENTION_PATIENCE: Duration = Duration::from_secs(30);
+pub const RETENTION_BUFFER_BYTES: u32 = 8 << 20;

@@ -1,0 +1,215 @@
+//! Every call in every version that is listed, and the errors for what is not served.
+
+use anabranch_sim::kafka::{Connection, batch, fetch_request, produce_request, topic_name};
+use anabranch_world::World;
+use kafka_protocol::ResponseError::{self, *};
+use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
+use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::Request;
+
+use super::site::{Site, TOPIC, numbered};
+
+async fn versions<R: Request>(connection: &mut Connection) -> impl Iterator<Item = i16> + use<R> {
+    let listed = connection.call(&ApiVersionsRequest::default(), 0).await.unwrap().api_keys;
+    let listed = listed.into_iter().find(|it| it.api_key == R::KEY).unwrap();
+    listed.min_version.max(R::VERSIONS.min)..=listed.max_version
+}
+
+fn metadata(name: &str) -> MetadataRequest {
+    MetadataRequest::default()
+        .with_topics(Some(vec![MetadataRequestTopic::default().with_name(Some(topic_name(name)))]))
+}
+
+fn creation(name: &str, partitions: i32, configs: &[(&'static str, &'static str)]) -> CreateTopicsRequest {
+    let config = |&(name, value): &(&'static str, &'static str)| {
+        CreatableTopicConfig::default().with_name(name.into()).with_value(Some(value.into()))
+    };
+    let topic = CreatableTopic::default().with_name(topic_name(name)).with_num_partitions(partitions);
+    CreateTopicsRequest::default().with_topics(vec![topic.with_configs(configs.iter().map(config).collect())])
+}
+
+fn error(code: i16) -> Option<ResponseError> {
+    ResponseError::try_from_code(code)
+}
+
+#[test]
+fn records_are_written_found_and_read_in_every_version() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 1).await;
+        let (mut connection, mut end) = (site.connect_to_leader(0).await, 0);
+        for version in versions::<ProduceRequest>(&mut connection).await {
+            for (partition, expected) in [(0, (None, end)), (1, (Some(UnknownTopicOrPartition), -1))] {
+                let request = produce_request(TOPIC, partition, batch(None, [(5, "x".into())]));
+                let answer = connection
+                    .call(&request, version)
+                    .await
+                    .unwrap()
+                    .responses
+                    .remove(0)
+                    .partition_responses
+                    .remove(0);
+                assert_eq!((error(answer.error_code), answer.base_offset), expected);
+            }
+            end += 1;
+        }
+        for version in versions::<FetchRequest>(&mut connection).await {
+            for (topic, expected) in [(TOPIC, (None, end)), ("missing", (Some(UnknownTopicOrPartition), -1))]
+            {
+                let answer = connection
+                    .call(&fetch_request(topic, 0, 0, 1000), version)
+                    .await
+                    .unwrap()
+                    .responses
+                    .remove(0)
+                    .partitions
+                    .remove(0);
+                assert_eq!((error(answer.error_code), answer.high_watermark), expected);
+            }
+        }
+        for version in versions::<ListOffsetsRequest>(&mut connection).await {
+            let asked = [-1, 5, -9].map(|time_ms| ListOffsetsPartition::default().with_timestamp(time_ms));
+            let asked =
+                ListOffsetsTopic::default().with_name(topic_name(TOPIC)).with_partitions(asked.into());
+            let response = connection
+                .call(&ListOffsetsRequest::default().with_topics(vec![asked]), version)
+                .await
+                .unwrap();
+            let answers = response.topics[0]
+                .partitions
+                .iter()
+                .map(|it| (error(it.error_code), it.offset, it.timestamp));
+            assert!(answers.eq([(None, end, -1), (None, 0, 5), (Some(UnsupportedVersion), -1, -1)]));
+        }
+        connection.send(&produce_request(TOPIC, 0, numbered(7, 0..1)).with_acks(0), 11).await.unwrap();
+        connection.skip_reply();
+        assert_eq!(connection.offset_at(TOPIC, 0, -1).await.unwrap(), Ok(end + 1));
+    });
+}
+
+#[test]
+fn the_cluster_is_described_in_every_version() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 6).await;
+        let mut connection = site.connect(&site.cluster.seeds[0]).await;
+        for version in versions::<ApiVersionsRequest>(&mut connection).await {
+            assert_eq!(connection.call(&ApiVersionsRequest::default(), version).await.unwrap().error_code, 0);
+        }
+        for version in versions::<MetadataRequest>(&mut connection).await {
+            let all = MetadataRequest::default().with_topics((version == 0).then(Vec::new));
+            let response = connection.call(&all, version).await.unwrap();
+            assert_eq!(
+                (response.brokers.len(), response.topics.len(), response.topics[0].partitions.len()),
+                (3, 1, 6)
+            );
+            for name in ["payments", "no good", anabranch_kafka::CHECKPOINTS_STREAM] {
+                let code = connection.call(&metadata(name), version).await.unwrap().topics[0].error_code;
+                assert_eq!(error(code), Some(InvalidTopicException), "{name}");
+            }
+        }
+        for version in versions::<FindCoordinatorRequest>(&mut connection).await {
+            let request =
+                FindCoordinatorRequest::default()
+                    .with_coordinator_keys(vec!["group".into(); usize::from(version >= 4)]);
+            let response = connection.call(&request, version).await.unwrap();
+            assert_eq!(response.coordinators.first().map_or(response.port, |it| it.port), 9092);
+        }
+        for version in versions::<InitProducerIdRequest>(&mut connection).await {
+            let request = InitProducerIdRequest::default();
+            let response =
+                connection.call(&request.clone().with_transactional_id(None), version).await.unwrap();
+            assert!(response.error_code == 0 && response.producer_id.0 >= 0);
+            assert_eq!(
+                error(connection.call(&request, version).await.unwrap().error_code),
+                Some(UnsupportedVersion)
+            );
+        }
+    });
+}
+
+#[test]
+fn topics_are_created_configured_and_deleted_in_every_version() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 1).await;
+        let mut connection = site.connect(&site.cluster.seeds[0]).await;
+        for version in versions::<CreateTopicsRequest>(&mut connection).await {
+            let name = &format!("topic-{version}");
+            for (request, expected) in [
+                (creation(name, 0, &[]), Some(InvalidPartitions)),
+                (creation(name, 2, &[("cleanup.policy", "compact")]), Some(InvalidConfig)),
+                (creation(name, 2, &[("retention.ms", "soon")]), Some(InvalidConfig)),
+                (creation(name, 2, &[]).with_validate_only(true), None),
+                (creation(name, 2, &[("retention.bytes", "500"), ("segment.ms", "1")]), None),
+                (creation(name, 2, &[]), Some(TopicAlreadyExists)),
+            ] {
+                assert_eq!(
+                    error(connection.call(&request, version).await.unwrap().topics[0].error_code),
+                    expected
+                );
+            }
+        }
+        for version in versions::<IncrementalAlterConfigsRequest>(&mut connection).await {
+            let config =
+                AlterableConfig::default().with_name("retention.ms".into()).with_value(Some("60000".into()));
+            let resource =
+                AlterConfigsResource::default().with_resource_type(2).with_resource_name("topic-2".into());
+            let request = IncrementalAlterConfigsRequest::default()
+                .with_resources(vec![resource.with_configs(vec![config])]);
+            assert_eq!(connection.call(&request, version).await.unwrap().responses[0].error_code, 0);
+        }
+        for version in versions::<DescribeConfigsRequest>(&mut connection).await {
+            let resource =
+                DescribeConfigsResource::default().with_resource_type(2).with_resource_name("topic-2".into());
+            let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
+            let configs = connection.call(&request, version).await.unwrap().results.remove(0).configs;
+            assert!(configs[..2].iter().map(|it| it.value.as_deref().unwrap()).eq(["60000", "500"]));
+        }
+        for version in versions::<DeleteTopicsRequest>(&mut connection).await {
+            let request = DeleteTopicsRequest::default()
+                .with_topic_names(vec![topic_name(&format!("topic-{}", version + 1))]);
+            for expected in [None, Some(UnknownTopicOrPartition)] {
+                assert_eq!(
+                    error(connection.call(&request, version).await.unwrap().responses[0].error_code),
+                    expected
+                );
+            }
+        }
+        let native = DeleteTopicsRequest::default().with_topic_names(vec![topic_name("payments")]);
+        assert_eq!(
+            error(connection.call(&native, 5).await.unwrap().responses[0].error_code),
+            Some(InvalidTopicException)
+        );
+    });
+}
+
+#[test]
+fn a_topic_is_created_for_a_client_that_allows_it() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 1).await;
+        let mut connection = site.connect(&site.cluster.seeds[0]).await;
+        for (allows, expected) in [(false, (Some(UnknownTopicOrPartition), 0)), (true, (None, 1))] {
+            let topic = connection
+                .call(&metadata("new").with_allow_auto_topic_creation(allows), 9)
+                .await
+                .unwrap()
+                .topics
+                .remove(0);
+            assert_eq!((error(topic.error_code), topic.partitions.len()), expected);
+        }
+    });
+}
+
+#[test]
+fn a_client_that_is_too_new_is_told_the_versions_and_any_other_call_ends_the_connection() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 1).await;
+        let mut connection = site.connect(&site.cluster.seeds[0]).await;
+        connection.send_frame(8, &[0, 18, 0, 99, 0, 0, 0, 0]).await.unwrap();
+        let response = connection.receive::<ApiVersionsRequest>(0).await.unwrap();
+        assert!(error(response.error_code) == Some(UnsupportedVersion) && !response.api_keys.is_empty());
+        assert!(connection.call(&JoinGroupRequest::default(), 5).await.is_err());
+    });
+}

@@ -1,0 +1,66 @@
+//! Expired records go, and all others keep their offsets.
+
+use anabranch_client::{Retention, StreamSettings};
+use anabranch_sim::kafka::fetch_request;
+use anabranch_world::World;
+use kafka_protocol::ResponseError::OffsetOutOfRange;
+
+use super::site::{Site, TOPIC, numbered, sole_producers};
+use crate::rig::{Rig, SECOND};
+
+fn a_minute() -> StreamSettings {
+    StreamSettings { retention: Retention { age: Some(60 * SECOND), bytes: None }, ..Default::default() }
+}
+
+#[test]
+fn records_keep_their_offsets_as_older_ones_expire_and_the_end_stays_when_all_have() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 3).await;
+        site.topic.configure(a_minute()).await.unwrap();
+        site.produce(1, &[numbered(7, 0..4), numbered(7, 4..5)]).await;
+        site.scale(7).await;
+        site.produce(1, &[numbered(7, 5..10)]).await;
+        site.produce(2, &[numbered(7, 0..3)]).await;
+        world.sleep(50 * SECOND).await;
+        site.scale(1).await;
+        site.produce(1, &[numbered(7, 10..12)]).await;
+        assert_eq!(site.agreed(1).await, sole_producers(7, 12));
+
+        world.sleep(35 * SECOND).await;
+        assert_eq!(site.agreed(1).await, sole_producers(7, 12)[10..]);
+        let mut connection = site.connect(&site.cluster.seeds[0]).await;
+        assert_eq!(
+            connection.fetch(&fetch_request(TOPIC, 1, 9, 1000)).await.unwrap().err(),
+            Some(OffsetOutOfRange)
+        );
+        assert_eq!(site.offset_at(&site.cluster.seeds[0], 1, 0).await, 10);
+
+        world.sleep(60 * SECOND).await;
+        assert_eq!(site.topic.describe().await.unwrap().summary.bytes, 0);
+        for process in site.rig.deployment.hosts().iter().chain(&site.rig.deployment.controllers) {
+            process.crash();
+            process.start();
+        }
+        for (partition, end) in [(0, 0), (1, 12), (2, 3)] {
+            for time_ms in [-2, -1] {
+                assert_eq!(site.offset_at(&site.cluster.seeds[1], partition, time_ms).await, end);
+            }
+            assert_eq!(site.produce(partition, &[numbered(8, 0..1)]).await, [end]);
+        }
+    });
+}
+
+#[test]
+fn a_topic_loses_nothing_while_no_listener_can_count_what_has_expired() {
+    World::run(1, |world| async move {
+        let rig = Rig::start(&world, Default::default(), 1).await;
+        let topic = rig.client.create_topic(TOPIC, 2, None, a_minute()).await.unwrap();
+        topic.writer().write("key", "value").await.unwrap().await.unwrap();
+        world.sleep(200 * SECOND).await;
+        assert_eq!(topic.latest("key").await.unwrap().unwrap().payload(), b"value");
+        let (_, description) = rig.client.topic(TOPIC).await.unwrap();
+        assert_eq!(description.head_offsets, [0, 0]);
+        let refusal = topic.expire_topic(description.expired.unwrap(), vec![-1, 0]).await.unwrap_err();
+        assert!(refusal.to_string().contains("none can go back"), "{refusal}");
+    });
+}
