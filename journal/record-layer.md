@@ -6,7 +6,7 @@ Rustls copied each byte three times on its way in and twice on its way out, allo
 
 ## Each change alone
 
-`cargo run --release -p anabranch-tls --example call_cost` makes one call at a time, with a body that is not in the cache. These are µs of CPU for the caller and the server together, in two rounds on a busy virtual machine.
+`cargo run --release -p anabranch-tls --features authority --example call_cost` makes one call at a time, with a body that is not in the cache. These are µs of CPU for the caller and the server together, in two rounds on a busy virtual machine.
 About 75 µs of each figure is the two ends going to sleep and waking, which a call with no body takes too.
 
 | | 130 KB | 256 KiB | 2 MB |

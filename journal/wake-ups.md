@@ -28,7 +28,7 @@ which waited for the disk once more. A listing looks at each file through the op
 
 On 80 machines, a client machine's workers spent 0.2 to 0.3 of a core on 3,000 connections that mostly waited. Each end woke each of them every 250 ms, to count silence or to consider a heartbeat, and the caller then also tried to read.
 While all its calls are deferrable, an end now sleeps until a heartbeat is due or overdue. Any call, reply or heartbeat cuts the sleep short at the end of the current tick, so every timeout falls where it did.
-That leaves one timer in eight, by counting. The last line of `cargo run --release -p anabranch-tls --example call_cost` measures it.
+That leaves one timer in eight, by counting. The last line of `cargo run --release -p anabranch-tls --features authority --example call_cost` measures it.
 
 ## What lost
 

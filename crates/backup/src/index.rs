@@ -67,6 +67,7 @@ impl Backup {
     }
 
     /// `None` if it is half-written, or has just been deleted.
+    #[anabranch_platform::boxed]
     pub async fn read(target: &Target, name: IndexName) -> Result<Option<Self>> {
         let backup = match target.read_file(&name.to_string()).await {
             Err(Error::NotFound(_)) => return Ok(None),

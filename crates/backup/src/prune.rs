@@ -45,6 +45,7 @@ pub async fn prune(target: &Target, keep: Keep, progress: &Progress) -> Result<P
 }
 
 /// Afterwards the verifier knows of any damage that has stopped it. Backups of any cluster but the `owner` are refused.
+#[anabranch_platform::boxed]
 pub(crate) async fn prune_with(
     verifier: &mut Verifier,
     keep: Keep,

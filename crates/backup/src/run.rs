@@ -72,6 +72,7 @@ impl Saved {
 }
 
 impl Run {
+    #[anabranch_platform::boxed]
     pub async fn start(client: &Client, target: &Target, kind: Kind, progress: &Progress) -> Result<Self> {
         let env = target.env.clone();
         progress.begin("looking at the earlier backups", 0);
@@ -183,6 +184,7 @@ impl Run {
     }
 
     /// If this is dropped before it ends, the run must be dropped too.
+    #[anabranch_platform::boxed]
     pub async fn back_up(&mut self) -> Result<Saved> {
         assert!(self.can_go_on(), "a run ends with its first failed write");
         if let Some(folder) = &self.unnoted {

@@ -16,6 +16,7 @@ use crate::tuning::CONCURRENT_OBJECTS;
 /// Reads every byte of the backup, and builds all that a restore would. Gives what is wrong with it.
 ///
 /// It fails with `Error::NotFound` if the backup is pruned meanwhile.
+#[anabranch_platform::boxed]
 pub async fn verify(target: &Target, backup: &Backup, progress: &Progress) -> Result<Vec<String>> {
     Verifier::new(target, progress).problems(backup).await
 }

@@ -1,13 +1,10 @@
 //! The `anabranch` command: one subcommand for each role, and one for each thing that a user does.
 
-pub mod allocator;
 pub mod commands;
 mod compactor;
 mod connection;
 pub mod event_format;
 pub mod exit;
-#[cfg(target_os = "linux")]
-pub mod headroom;
 mod import;
 mod input;
 mod kafka;

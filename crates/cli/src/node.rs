@@ -209,7 +209,7 @@ pub(crate) async fn bind(env: &Env, flag: &str, wanted: &Address) -> std::io::Re
 }
 
 pub(crate) fn raise_descriptor_limit() {
-    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+    if let Err(error) = anabranch_platform::raise_descriptor_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }

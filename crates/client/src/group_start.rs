@@ -12,6 +12,7 @@ use crate::reader::commit_search::CommitSearch;
 use crate::reader::time::{self, Head};
 use crate::{ResetTo, Stream, position};
 
+#[anabranch_platform::boxed]
 pub async fn resolve(sources: &[&Stream], to: &ResetTo) -> Result<Vec<Position>> {
     let time = match to {
         ResetTo::Head if sources.len() == 1 => return Ok(vec![sources[0].head().await?]),
@@ -99,6 +100,7 @@ async fn between_commits(
     )))
 }
 
+#[anabranch_platform::boxed]
 async fn move_between_commits(sources: &mut [Source<'_>]) -> Result<()> {
     let mut reached = None;
     // A move into a base can bring in still lower commits.

@@ -56,6 +56,7 @@ impl Stream {
 }
 
 /// If the controller does not say, readers stop at every gap.
+#[anabranch_platform::boxed]
 pub async fn accepted(hosts: &Arc<Hosts>, stream: StreamId) -> Vec<Loss> {
     hosts.query(&GetAcceptedLosses { stream }).await.unwrap_or_default()
 }

@@ -23,6 +23,7 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// How long a client may take to send a head or a body, or go without reading any of an answer.
 pub const PATIENCE: Duration = Duration::from_secs(30);
 
+#[anabranch_platform::boxed]
 pub async fn serve(
     env: Env,
     mut listener: Box<dyn Listener>,

@@ -38,6 +38,7 @@ impl Log {
     /// Becomes the owner of a log, unless it has had an owner of `epoch` or later.
     ///
     /// It takes as long as it must. `waiting` is told what for.
+    #[anabranch_platform::boxed]
     pub async fn take_over(
         client: &LogClient,
         id: LogId,

@@ -17,6 +17,7 @@ use anabranch_wire::rpc::{PeerSettings, Peers};
 const RPC_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Gives the logs whose takeovers will no longer wait for `server`. Refuses if it is running, and has lost nothing.
+#[anabranch_platform::boxed]
 pub async fn declare_lost(env: &Env, registry: &Registry, server: &NodeName) -> Result<Vec<LogId>> {
     let mark = registry.get_patiently::<JournalMark>(server).await?;
     let mark = mark.ok_or_else(|| Error::NotFound(format!("log server {server}")))?.value.number;

@@ -68,6 +68,7 @@ impl LogServer {
     /// Recovers the journal and registers the server, waiting for the registry for as long as it takes.
     ///
     /// Calls `waiting` if it has to wait for other log servers or an operator, because this is not its last disk.
+    #[anabranch_platform::boxed]
     pub async fn start(
         env: &Env,
         disk: Arc<dyn Disk>,
@@ -119,6 +120,7 @@ impl LogServer {
     }
 
     /// Serves until the disk fails, another process takes the server's name, or the registry proves stale.
+    #[anabranch_platform::boxed]
     pub async fn serve(self, listener: Box<dyn Listener>) -> Error {
         let Self { shared, registry, cluster, name, manifests, noted, mark_file } = self;
         let env = shared.env.clone();

@@ -40,6 +40,15 @@ impl Env {
     }
 }
 
+/// Raises this process's limit on open files as near to `wanted` as it may, and gives the limit. It never lowers it.
+pub fn raise_descriptor_limit(wanted: u64) -> std::io::Result<u64> {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let raised = wanted.min(maximum.unwrap_or(u64::MAX)).max(current.unwrap_or(u64::MAX));
+    setrlimit(Resource::Nofile, Rlimit { current: Some(raised), maximum })?;
+    Ok(raised)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

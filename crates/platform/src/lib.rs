@@ -41,10 +41,15 @@ mod token_file;
 mod urgent_thread;
 mod wakefulness;
 
+/// Makes an `async fn` give a boxed future, which is compiled once, in its own crate.
+///
+/// Otherwise its body is compiled again in every codegen unit that awaits it. Use it on a large function that other crates
+/// reach. It costs an allocation for each call, so keep it off the path of an event.
+pub use async_recursion::async_recursion as boxed;
 pub use backoff::Backoff;
 pub use buffer::AlignedBuffer;
 pub use confine::is_confined;
-pub use descriptors::{DescriptorShares, MAX_HTTP_CONNECTIONS};
+pub use descriptors::{DescriptorShares, MAX_HTTP_CONNECTIONS, raise_descriptor_limit};
 pub use disk::{Disk, DiskFile};
 pub use env::{Env, Platform};
 pub use lazy_timers::LAZY_TIMERS;

@@ -115,6 +115,7 @@ impl Registry {
     /// Gives `None` before `anabranch init`. Waits for the registry for as long as it takes.
     ///
     /// Every node asks this first, so it fails if the cluster's data is in any format that this build cannot read.
+    #[anabranch_platform::boxed]
     pub async fn find_cluster(&self) -> Result<Option<ClusterId>> {
         let (cluster, log) = futures::join!(
             self.get_patiently::<Cluster>(Cluster::KEY),

@@ -81,6 +81,7 @@ impl Registry {
         require_runnable(cluster, self.env.level().build).map(|()| self.env.level().raise(cluster.level))
     }
 
+    #[anabranch_platform::boxed]
     async fn register_build(&self, node: &NodeBuild) -> Result<u32> {
         self.put(key(node).as_str(), &BuildRecord { node: node.clone(), is_forgotten: false }).await?;
         loop {

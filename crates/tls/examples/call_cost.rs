@@ -3,7 +3,7 @@
 //! Calls go one at a time, so both ends sleep in between, and their bodies are not in the processor's cache.
 //! Then it measures many connections that each wait for a deferrable call. That needs `ulimit -n` of 8,192.
 //!
-//! `cargo run --release -p anabranch-tls --example call_cost`
+//! `cargo run --release -p anabranch-tls --features authority --example call_cost`
 
 use std::time::Duration;
 

@@ -1,12 +1,13 @@
 //! TLS for clients and among nodes.
 //!
-//! A cluster has an [`Authority`] of its own. Whoever holds a certificate from it is a node ([`NodeCerts`]). A client
+//! A cluster has an `Authority` of its own. Whoever holds a certificate from it is a node ([`NodeCerts`]). A client
 //! has no certificate: it checks the host's, and then sends its token as the first bytes inside TLS ([`Credentials`]).
 //!
 //! The cluster's own connections use TLS 1.3, with the fast [`record_layer`]. HTTPS and etcd may need TLS 1.2, so rustls
 //! handles their records.
 
 mod accepted;
+#[cfg(any(test, feature = "authority"))]
 mod authority;
 mod credentials;
 mod node;
@@ -16,6 +17,7 @@ mod renewal;
 mod short_chains;
 mod stream;
 
+#[cfg(any(test, feature = "authority"))]
 pub use authority::Authority;
 pub use credentials::{CA_VARIABLE, Credentials, TOKEN_VARIABLE};
 pub use node::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, NodeCerts};

@@ -41,7 +41,7 @@ pub struct NodeCerts {
 }
 
 impl NodeCerts {
-    /// `folder` is one that [`Authority::issue`](crate::Authority::issue) made.
+    /// `folder` is one that `Authority::issue` made.
     pub fn load(folder: &Path) -> Result<Self> {
         let certificates = Certificates::load(folder)?;
         let (roots, chain) = (certificates.roots.clone(), certificates.chain.clone());

@@ -39,7 +39,7 @@ const MISSED: i32 = 1;
 const COULD_NOT_RUN: i32 = 2;
 
 fn main() {
-    anabranch_cli::allocator::keep_freed_memory();
+    anabranch_memory::allocator::keep_freed_memory();
     let command = commands::Command::parse();
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

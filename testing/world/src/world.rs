@@ -1,15 +1,15 @@
 //! Runs a scenario, and gives it the handles on time, chance and the network.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::Context;
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use anabranch_platform::{Env, TlsLayer};
 use fastrand::Rng;
 use futures::FutureExt;
+use futures::future::LocalBoxFuture;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tracing::subscriber::DefaultGuard;
@@ -35,6 +35,14 @@ impl World {
     /// Runs `scenario` to its end, then drops every task. A panic in any task ends the run, and so does a
     /// scenario that is stuck or a task that spins.
     pub fn run<F: Future>(seed: u64, scenario: impl FnOnce(World) -> F) -> F::Output {
+        let mut output = None;
+        let slot = &mut output;
+        Self::run_boxed(seed, Box::new(|world| scenario(world).map(|it| *slot = Some(it)).boxed_local()));
+        output.expect("the scenario has ended")
+    }
+
+    /// Without type parameters, it is compiled once and not for each test.
+    fn run_boxed<'a>(seed: u64, scenario: Box<dyn FnOnce(World) -> LocalBoxFuture<'a, ()> + 'a>) {
         #[expect(
             clippy::disallowed_methods,
             reason = "an Instant cannot be made up; only differences are used"
@@ -43,16 +51,14 @@ impl World {
         let node = world.node(Self::SCENARIO_NODE).id;
         let _logging = world.log_if_asked();
         let _ending = Ending(world.clone());
-        let mut scenario = pin!(scenario(world.clone()));
+        let mut scenario = scenario(world.clone());
         // The scenario need not be `Send`, so an empty task takes its turns for it.
         let stand_in = world.state().executor.spawn(node, false, std::future::pending().boxed());
         loop {
             let (id, mut work) = world.state().next_task();
             let mut cx = Context::from_waker(&work.waker);
-            if id == stand_in
-                && let Poll::Ready(output) = scenario.as_mut().poll(&mut cx)
-            {
-                return output;
+            if id == stand_in && scenario.as_mut().poll(&mut cx).is_ready() {
+                return;
             }
             let finished = work.future.as_mut().poll(&mut cx).is_ready();
             let over = world.state().executor.put_back(id, work, finished);

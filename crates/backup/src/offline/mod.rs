@@ -50,6 +50,7 @@ pub struct Scratch {
 
 impl OfflineBackup {
     /// Some of its tasks last until the process ends.
+    #[anabranch_platform::boxed]
     pub async fn run(&self) -> Result<Saved> {
         let (env, given, counted) = (&self.target.env, self.folders.len(), self.log_servers);
         if counted < given.max(LEAST_QUORUM) {

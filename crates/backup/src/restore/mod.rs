@@ -62,6 +62,7 @@ pub struct Restored {
 
 impl Restore {
     /// Returns once every container serves. It waits for the nodes for as long as it takes.
+    #[anabranch_platform::boxed]
     pub async fn run(&self) -> Result<Restored> {
         if self.storage.is_none() && self.backup.is_some() {
             return Err(Error::Invalid("only the newest backup can be restored in place".into()));

@@ -20,7 +20,7 @@ const FEWEST_NARROW_PER_S: u32 = 5000;
 const FEWEST_SHORT_PER_S: u32 = 30_000;
 
 fn main() -> Result<()> {
-    anabranch_cli::allocator::keep_freed_memory();
+    anabranch_memory::allocator::keep_freed_memory();
     let hosts = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(3);
     let p99 = latency::measure(hosts)?;
     let narrow_per_s = capacity::search(hosts, NARROW, FEWEST_NARROW_PER_S)?;

@@ -4,6 +4,7 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anabranch_http::{api, monitor};
+use anabranch_memory::allocator;
 use anabranch_storage::Location;
 use anabranch_wire::calls::releases::ServerRole;
 use anyhow::{Result, ensure};
@@ -12,7 +13,7 @@ use clap::{Args, value_parser};
 use crate::kafka::KafkaArgs;
 use crate::logs::LogArgs;
 use crate::node::{NodeArgs, RegistryArgs, announce, while_current};
-use crate::{allocator, units};
+use crate::units;
 
 const MIN_MEMORY_BYTES: u64 = 100_000_000;
 /// A host with less has no room for what the allocator would hold to save CPU.
@@ -95,7 +96,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         #[cfg(target_os = "linux")]
         if memory_bytes >= 2 * AMPLE_MEMORY_BYTES {
             use anabranch_platform::Timing::{Acknowledgement, TransactionWrite};
-            crate::headroom::keep_under_load(&env, &[Acknowledgement, TransactionWrite]);
+            anabranch_memory::headroom::keep_under_load(&env, &[Acknowledgement, TransactionWrite]);
         }
         let storage = settings.long_term.connect_despite_outage(&env).await?;
         let listener = settings.node.listen(&env).await?;

@@ -108,6 +108,7 @@ impl SegmentMapCache {
 
     /// Waits, for as long as it takes, for an epoch later than `after`. If the controller is slow to give one, a writer
     /// makes do with any segments that are later than its `own`.
+    #[anabranch_platform::boxed]
     pub async fn layout_after(
         &self,
         after: Epoch,
@@ -219,6 +220,7 @@ impl SegmentMapCache {
     }
 
     /// Also tells whether a segment of the layout is sealed.
+    #[anabranch_platform::boxed]
     async fn with_marks(
         &self,
         mut outline: Outline,

@@ -88,6 +88,7 @@ impl Name {
     }
 
     /// Forgets every generation so far, or none later than `through`.
+    #[anabranch_platform::boxed]
     pub async fn forget(&self, through: Option<GenerationInStream>) -> Result<()> {
         let before = match through {
             None => self.query(|| self.registration(self.primary)).await?.next_generation(),
@@ -132,6 +133,7 @@ impl Name {
         Ok(self.marks(container, vec![segment]).await?.0)
     }
 
+    #[anabranch_platform::boxed]
     async fn marks(
         &self,
         container: ContainerId,
@@ -142,6 +144,7 @@ impl Name {
         self.hosts().await_reply(&route, Wait::Suspicious, route.peer.call(&request)).await
     }
 
+    #[anabranch_platform::boxed]
     pub(super) async fn change(&self, place: Place, change: WriterChange) -> Result<Registration> {
         self.send(place, change, false).await
     }

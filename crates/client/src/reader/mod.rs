@@ -111,6 +111,7 @@ enum Head {
 }
 
 impl Reader {
+    #[anabranch_platform::boxed]
     pub(crate) async fn open(
         stream: &Stream,
         options: ReadOptions,

@@ -90,6 +90,7 @@ pub async fn position_at(stream: &Stream, time: Timestamp) -> Result<Position> {
     }
 }
 
+#[anabranch_platform::boxed]
 pub async fn search(stream: &Stream, head: &Head, time: Timestamp) -> Result<Position> {
     let mut found = Found::default();
     if let Some(base) = &head.base {

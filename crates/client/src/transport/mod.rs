@@ -10,6 +10,7 @@
 //! Those files share [`State`], under one lock. What is in it does no I/O: `routing`, `health` and `lateness`. A long wait
 //! is logged by `waits`. Transactions avoid slow hosts, which `lateness` finds, with detours and by `hedge`.
 
+mod any_call;
 mod attempt;
 mod await_reply;
 mod backoff;
@@ -52,6 +53,7 @@ use tokio::sync::{Notify, watch};
 pub use self::store_clock::StoreClock;
 use crate::Settings;
 use crate::tuning::{LATE_AFTER, NEVER, PROBE_INTERVAL, STALE_AFTER};
+use any_call::{AnyCall, PendingCall};
 pub use await_reply::Wait;
 pub use backoff::{Resume, Retries, Sent};
 pub use budget::Purpose;
@@ -207,6 +209,7 @@ pub struct Route {
 }
 
 impl Hosts {
+    #[anabranch_platform::boxed]
     pub async fn connect(env: &Env, seeds: &[Address], mut settings: Settings) -> Result<Arc<Self>> {
         if seeds.is_empty() || settings.patience.is_zero() {
             return Err(Error::Invalid("a client needs a host's address, and some patience".into()));
@@ -323,7 +326,18 @@ impl Hosts {
         request: &C,
         deadline: Option<Duration>,
     ) -> Result<C::Reply> {
-        let tries = retry(self.retries(None), deadline, || self.call_once(request, Wait::Suspicious));
+        let call = PendingCall::new(request);
+        self.ask_any(&call, deadline).await?;
+        Ok(call.into_reply())
+    }
+
+    #[anabranch_platform::boxed]
+    async fn ask_any<'a>(
+        self: &'a Arc<Self>,
+        call: &'a dyn AnyCall,
+        deadline: Option<Duration>,
+    ) -> Result<()> {
+        let tries = retry(self.retries(None), deadline, || self.call_any_once(call, Wait::Suspicious));
         self.waits.watch(Awaited::Controller, |_| true, tries).await
     }
 
@@ -338,7 +352,19 @@ impl Hosts {
         deadline: Option<Duration>,
         wait: Wait,
     ) -> Result<C::Reply> {
-        let tries = retry_query(self.retries(None), deadline, || self.call_once(request, wait));
+        let call = PendingCall::new(request);
+        self.query_any(&call, deadline, wait).await?;
+        Ok(call.into_reply())
+    }
+
+    #[anabranch_platform::boxed]
+    async fn query_any<'a>(
+        self: &'a Arc<Self>,
+        call: &'a dyn AnyCall,
+        deadline: Option<Duration>,
+        wait: Wait,
+    ) -> Result<()> {
+        let tries = retry_query(self.retries(None), deadline, || self.call_any_once(call, wait));
         self.waits.watch(Awaited::Controller, |_| wait == Wait::Suspicious, tries).await
     }
 
@@ -347,9 +373,15 @@ impl Hosts {
         request: &C,
         wait: Wait,
     ) -> Result<C::Reply> {
+        let call = PendingCall::new(request);
+        self.call_any_once(&call, wait).await?;
+        Ok(call.into_reply())
+    }
+
+    #[anabranch_platform::boxed]
+    async fn call_any_once<'a>(self: &'a Arc<Self>, call: &'a dyn AnyCall, wait: Wait) -> Result<()> {
         let route = self.route(Need::Controller)?;
-        let call = if wait == Wait::Suspicious { Peer::call_with } else { Peer::call_deferrable };
-        Ok(self.await_reply(&route, wait, call(&route.peer, request, &[])).await?.0)
+        self.await_reply(&route, wait, call.send(&route.peer, wait)).await
     }
 
     pub fn route(self: &Arc<Self>, need: Need) -> Result<Route> {

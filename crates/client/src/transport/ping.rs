@@ -20,9 +20,10 @@ use super::{Hosts, Route, Wait};
 use crate::tuning::{CRAWL_CHECK_INTERVAL, ENQUIRIES_PER_TIMEOUT, LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
 
 impl Hosts {
-    pub(super) async fn keep_checking(
-        self: &Arc<Self>,
-        route: &Route,
+    #[anabranch_platform::boxed]
+    pub(super) async fn keep_checking<'a>(
+        self: &'a Arc<Self>,
+        route: &'a Route,
         wait: Wait,
         sent: Instant,
     ) -> Infallible {

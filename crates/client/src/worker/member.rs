@@ -35,6 +35,7 @@ pub struct Member {
 
 impl Member {
     /// Without a name, it draws one. A sink's group must also record a start at the head as a position.
+    #[anabranch_platform::boxed]
     pub async fn join(
         sources: &[&Stream],
         group: GroupName,

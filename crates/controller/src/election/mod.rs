@@ -95,6 +95,7 @@ impl SlowLeaders {
 
 /// Runs a controller. It ends only for a fault that no retry can mend, such as a log of a later release, or if it
 /// [must restart](Error::MustRestart).
+#[anabranch_platform::boxed]
 pub async fn run(
     env: &Env,
     registry: Registry,

@@ -29,6 +29,7 @@ const NAMES_PER_REPLY: usize = 4096;
 /// A frozen host must not keep its turn from the others for ever.
 const BLOCK_WITHIN: Duration = Duration::from_secs(30);
 
+#[anabranch_platform::boxed]
 pub async fn serve(
     env: &Env,
     backend: impl ObjectBackend,

@@ -51,7 +51,7 @@ impl Session {
     pub fn push_reply(
         &self,
         (id, method): (CallId, Method),
-        head: impl Head,
+        head: Head,
         body: &[Bytes],
         charge: Option<Charge>,
     ) -> Result<usize> {
@@ -63,13 +63,13 @@ impl Session {
         let too_old =
             |what| Error::Invalid(format!("this program is too old to be told of {what}, so upgrade it"));
         let head = translator.reply(ToRelease, method, head.into_bytes()).map_err(too_old)?;
-        self.outbox.push_charged(header, head, body, charge)
+        self.outbox.push_charged(header, Head::Encoded(&head), body, charge)
     }
 
     pub fn push_error(&self, header: Header, error: &Error) {
         let pushed = match self.answering.translator.get() {
-            Some(translator) => self.outbox.push(header, translator.encode_error(error), &[]),
-            None => self.outbox.push(header, error, &[]),
+            Some(translator) => self.outbox.push(header, Head::Encoded(&translator.encode_error(error)), &[]),
+            None => self.outbox.push(header, Head::Message(error), &[]),
         };
         // Only an error that quotes a huge request can be too large, and then the reason is enough.
         if let Err(too_large) = pushed {

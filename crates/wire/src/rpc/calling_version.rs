@@ -49,12 +49,14 @@ impl CallingVersion {
         }
     }
 
-    pub fn send(&mut self, outbox: &Outbox, header: Header, head: impl Head, body: &[Bytes]) -> Result<()> {
+    pub fn send(&mut self, outbox: &Outbox, header: Header, head: Head, body: &[Bytes]) -> Result<()> {
         match self {
             Self::Own => outbox.push(header, head, body),
             Self::Unknown(sent) => {
                 let head = head.into_bytes();
-                outbox.push(header, head.clone(), body).inspect(|_| sent.push((header, head, body.into())))
+                outbox
+                    .push(header, Head::Encoded(&head), body)
+                    .inspect(|_| sent.push((header, head, body.into())))
             }
             Self::Previous(translator) => {
                 let head =
@@ -62,7 +64,7 @@ impl CallingVersion {
                 let body =
                     body.iter().map(|part| translator.request_body(ToRelease, header.method, part.clone()));
                 let body = body.collect::<Result<Vec<_>>>().map_err(not_finalised)?;
-                outbox.push(Header { is_translated: true, ..header }, head, &body)
+                outbox.push(Header { is_translated: true, ..header }, Head::Encoded(&head), &body)
             }
         }
         .map(drop)

@@ -166,7 +166,7 @@ impl Connection {
         self.is_cluster_checked.load(Relaxed)
     }
 
-    pub fn start(&self, request: Header, head: impl Head, body: &[Bytes], waiter: Waiter) -> CallId {
+    pub fn start(&self, request: Header, head: Head, body: &[Bytes], waiter: Waiter) -> CallId {
         let mut calls = self.calls.lock();
         calls.last_id += 1;
         let level = self.level.as_deref().map(ClusterLevel::get).unwrap_or_default();
@@ -270,7 +270,7 @@ impl Connection {
         let Calls { version, waiting, .. } = &mut *self.calls.lock();
         for (header, head, body) in version.agree(self.protocol, servers_version) {
             if waiting.contains_key(&header.id)
-                && let Err(error) = version.send(&self.outbox, header, head, &body)
+                && let Err(error) = version.send(&self.outbox, header, Head::Encoded(&head), &body)
             {
                 waiting.remove(&header.id).expect("it is waiting").waiter.finish(Err(error));
             }

@@ -39,30 +39,35 @@ const SHARED_FOR: Duration = Duration::from_millis(250);
 /// What TLS can keep for a client that is behind: 64 KiB that it has taken and not sent, and as much that is unread.
 const TLS_BYTES: usize = 128 << 10;
 
-/// What a frame says ahead of its body.
-pub(super) trait Head {
-    fn put(self, out: &mut BytesMut);
-
-    fn into_bytes(self) -> Bytes
-    where
-        Self: Sized,
-    {
-        let mut bytes = BytesMut::new();
-        self.put(&mut bytes);
-        bytes.freeze()
-    }
+/// What a frame says ahead of its body. Its type is erased, so that the code that sends frames is compiled only once.
+pub(super) enum Head<'a> {
+    Message(&'a dyn Encode),
+    /// One that is passed on as it came.
+    Encoded(&'a [u8]),
 }
 
-impl<T: Serialize> Head for &T {
-    fn put(self, out: &mut BytesMut) {
+pub(super) trait Encode {
+    fn encode_into(&self, out: &mut BytesMut);
+}
+
+impl<T: Serialize> Encode for T {
+    fn encode_into(&self, out: &mut BytesMut) {
         codec::encode_into(self, &mut out.writer());
     }
 }
 
-/// A head that is passed on as it came.
-impl Head for Bytes {
+impl Head<'_> {
     fn put(self, out: &mut BytesMut) {
-        out.put_slice(&self);
+        match self {
+            Self::Message(message) => message.encode_into(out),
+            Self::Encoded(bytes) => out.put_slice(bytes),
+        }
+    }
+
+    pub fn into_bytes(self) -> Bytes {
+        let mut bytes = BytesMut::new();
+        self.put(&mut bytes);
+        bytes.freeze()
     }
 }
 
@@ -115,7 +120,7 @@ impl Outbox {
     }
 
     /// Queues a frame and gives its size. Fails, with nothing queued, only if it is too large.
-    pub fn push(&self, header: Header, head: impl Head, body: &[Bytes]) -> Result<usize> {
+    pub fn push(&self, header: Header, head: Head, body: &[Bytes]) -> Result<usize> {
         self.push_charged(header, head, body, None)
     }
 
@@ -123,7 +128,7 @@ impl Outbox {
     pub fn push_charged(
         &self,
         header: Header,
-        head: impl Head,
+        head: Head,
         body: &[Bytes],
         charge: Option<Charge>,
     ) -> Result<usize> {
@@ -168,7 +173,7 @@ impl Outbox {
     }
 
     pub fn push_signal(&self, header: Header) {
-        self.push(header, &(), &[]).expect("an empty frame is not too large");
+        self.push(header, Head::Message(&()), &[]).expect("an empty frame is not too large");
     }
 
     /// Gives `false` if none is needed, since something else is unsent.

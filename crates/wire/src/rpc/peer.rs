@@ -192,13 +192,17 @@ impl Peer {
 
     /// As [`Peer::call`], with a body each way. The parts of `body` arrive joined.
     pub fn call_with<C: Call>(&self, request: &C, body: &[Bytes]) -> Reply<C> {
-        Reply::new(self.call_unparsed(C::METHOD, request, body))
+        Reply::new(self.call_unparsed(C::METHOD, Head::Message(request), body))
     }
 
     /// For a call that the server may keep for seconds. That costs few heartbeats, and a silent server is noticed
     /// late, unless another call is waiting too.
     pub fn call_deferrable<C: Call>(&self, request: &C, body: &[Bytes]) -> Reply<C> {
-        Reply::new(self.call_once(Header { is_deferrable: true, ..request_for(C::METHOD) }, request, body))
+        Reply::new(self.call_once(
+            Header { is_deferrable: true, ..request_for(C::METHOD) },
+            Head::Message(request),
+            body,
+        ))
     }
 
     /// For a call that may take much work. It is a stream of one reply, so the server hears if this is dropped.
@@ -238,7 +242,7 @@ impl Peer {
         let (sender, frames) = mpsc::unbounded_channel();
         let (connection, id) = self.start(
             Header { credit_bytes: window_bytes, ..header },
-            request,
+            Head::Message(request),
             body,
             Waiter::Stream(sender),
         );
@@ -253,11 +257,11 @@ impl Peer {
         }
     }
 
-    pub(super) fn call_unparsed(&self, method: Method, head: impl Head, body: &[Bytes]) -> ReplyFrame {
+    pub(super) fn call_unparsed(&self, method: Method, head: Head, body: &[Bytes]) -> ReplyFrame {
         self.call_once(request_for(method), head, body)
     }
 
-    fn call_once(&self, request: Header, head: impl Head, body: &[Bytes]) -> ReplyFrame {
+    fn call_once(&self, request: Header, head: Head, body: &[Bytes]) -> ReplyFrame {
         let (sender, frame) = oneshot::channel();
         self.start(request, head, body, Waiter::Once(sender));
         ReplyFrame::new(self.clone(), frame)
@@ -266,7 +270,7 @@ impl Peer {
     fn start(
         &self,
         request: Header,
-        head: impl Head,
+        head: Head,
         body: &[Bytes],
         waiter: Waiter,
     ) -> (Arc<Connection>, CallId) {

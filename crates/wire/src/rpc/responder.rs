@@ -57,7 +57,7 @@ impl<C: Call> Responder<C> {
     }
 
     pub fn reply_with(self, reply: &C::Reply, body: &[Bytes]) {
-        self.debt.settle(reply, body);
+        self.debt.settle(Head::Message(reply), body);
     }
 
     pub fn fail(self, error: &Error) {
@@ -77,7 +77,7 @@ impl<C: Call> Responder<C> {
         let result = result.map(Encoded::<C>::new).map_err(Error::clone);
         self.charge_more(result.as_ref().map_or_else(codec::encoded_bytes, |reply| reply.head.len()));
         move || match result {
-            Ok(reply) => self.debt.settle(reply.head, &[]),
+            Ok(reply) => self.debt.settle(Head::Encoded(&reply.head), &[]),
             Err(error) => self.fail(&error),
         }
     }
@@ -87,7 +87,7 @@ impl<C: Call> Responder<C> {
         let session = self.debt.session.clone();
         let _turn = session.reply_turn.lock().await;
         session.room_for_reply().await;
-        self.debt.settle(reply.head, &[]);
+        self.debt.settle(Head::Encoded(&reply.head), &[]);
     }
 
     /// Adds the call's bytes to `account` until it is answered, and then its reply's until that has been sent. It is for
@@ -154,7 +154,7 @@ impl<C: Call> Responder<C> {
     /// Sends one reply of a stream. Call [`Responder::ready`] first.
     pub fn push(&self, reply: &C::Reply, body: &[Bytes]) -> Result<()> {
         let PendingReply { session, id, method, .. } = &self.debt;
-        let bytes = session.push_reply((*id, *method), reply, body, None)?;
+        let bytes = session.push_reply((*id, *method), Head::Message(reply), body, None)?;
         session.add_credit(*id, -(bytes as i64));
         Ok(())
     }
@@ -261,9 +261,9 @@ impl Unparsed {
     /// on: it may try another peer, or [`Unparsed::fail`].
     pub async fn forward(self, peer: &Peer) -> Result<(), (Self, Error)> {
         let body = std::slice::from_ref(&self.frame.body);
-        match peer.call_unparsed(self.method(), self.frame.head.clone(), body).await {
+        match peer.call_unparsed(self.method(), Head::Encoded(&self.frame.head), body).await {
             Ok(reply) => {
-                self.debt.settle(reply.head, &[reply.body]);
+                self.debt.settle(Head::Encoded(&reply.head), &[reply.body]);
                 Ok(())
             }
             Err(error) => Err((self, error)),
@@ -285,7 +285,7 @@ struct PendingReply {
 }
 
 impl PendingReply {
-    fn settle(mut self, head: impl Head, body: &[Bytes]) {
+    fn settle(mut self, head: Head, body: &[Bytes]) {
         self.log(None);
         match self.session.push_reply((self.id, self.method), head, body, self.charge.take()) {
             Ok(_) if self.credit.is_some() => self.end_with(Kind::End),

@@ -22,6 +22,7 @@ use super::frame::{CallId, Header, Kind};
 use super::gate::Guest;
 use super::hello::{Denial, Hello};
 use super::inbox::{Broken, Inbox};
+use super::outbox::Head;
 use super::session::Session;
 use super::{ClientReleases, Gate, Membership, Registration, ServerLimits, Service, Unparsed};
 use crate::access_log::{AccessLog, Who};
@@ -325,7 +326,7 @@ impl Server {
                 if denial == Denial::OtherBoot {
                     self.env.count("connection_for_another_boot");
                 }
-                session.outbox.push(Header::new(Kind::Denied, 0), &denial, &[]).ok();
+                session.outbox.push(Header::new(Kind::Denied, 0), Head::Message(&denial), &[]).ok();
             }
             Broken::Protocol(error) => {
                 let Who { client, address, .. } = &session.answering.who;

@@ -63,5 +63,5 @@ impl Command {
 }
 
 fn raise_file_limit() -> Result<u64> {
-    rlimit::increase_nofile_limit(1 << 20).context("cannot raise the limit on open files")
+    anabranch_platform::raise_descriptor_limit(1 << 20).context("cannot raise the limit on open files")
 }

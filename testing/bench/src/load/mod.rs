@@ -50,7 +50,7 @@ pub async fn run(
     director: &Address,
 ) -> Result<History> {
     // A client that stops for fresh memory would add that to the store's latency.
-    anabranch_cli::headroom::keep(|| true);
+    anabranch_memory::headroom::keep(|| true);
     let part = Part::Load(share.index);
     let (mut incoming, mut outgoing) = link::join(director, part, &workload.source).await?;
     let (news, mut urgent) = mpsc::unbounded_channel();

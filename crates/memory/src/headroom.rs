@@ -20,7 +20,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const REQUESTS_OF_A_LOAD: u64 = 500;
 
 /// Begins once a node has answered enough of these requests.
-pub(crate) fn keep_under_load(env: &Env, requests: &'static [Timing]) {
+pub fn keep_under_load(env: &Env, requests: &'static [Timing]) {
     let env = env.clone();
     let answered = move || requests.iter().flat_map(|&it| env.metrics().latencies(it).counts).sum::<u64>();
     keep(move || answered() >= REQUESTS_OF_A_LOAD);

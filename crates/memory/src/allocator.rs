@@ -20,7 +20,7 @@ pub fn keep_freed_memory() {
 }
 
 /// Holds only what is in use. That rules out huge pages, each of which is resident whole once a byte of it is touched.
-pub(crate) fn spare_memory() {
+pub fn spare_memory() {
     set(PURGE_DELAY, 0);
     set(LEAST_PURGE_KIB, 0);
     #[cfg(target_os = "linux")]
