@@ -77,7 +77,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     };
     settings.node.run(async |env| -> Result<Infallible> {
         #[cfg(target_os = "linux")]
-        crate::headroom::keep_under_load(&env, &[anabranch_platform::Timing::Commit]);
+        anabranch_memory::headroom::keep_under_load(&env, &[anabranch_platform::Timing::Commit]);
         let listener = settings.node.listen(&env).await?;
         let node = settings.logs.owner_at(settings.node.advertised(&*listener)?)?;
         let registry = settings.registry.connect(&env).for_node(ServerRole::Controller, &node.name);

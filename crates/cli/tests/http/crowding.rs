@@ -60,7 +60,7 @@ fn crowd(site: &Site, role: Role) -> Vec<TcpStream> {
 
 #[test]
 fn idle_and_stalled_sockets_stop_no_request_on_any_role_and_cut_off_no_follower() {
-    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    anabranch_platform::raise_descriptor_limit(u64::MAX).unwrap();
     for secure in [false, true] {
         let site = site_with(|plan| Plan { secure, ..plan });
         site.create_stream("s", Default::default()).unwrap();

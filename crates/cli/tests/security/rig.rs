@@ -33,7 +33,7 @@ impl Rig {
         adjust: impl FnOnce(Plan) -> Plan,
         test: impl AsyncFnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
-        rlimit::increase_nofile_limit(u64::MAX)?;
+        anabranch_platform::raise_descriptor_limit(u64::MAX)?;
         let folder = TempDir::new()?;
         let plan = Plan::new(BINARY, folder.path()).flag(Role::LogServer, "--budget=512MiB");
         let cluster = adjust(plan.flag(Role::Host, "--memory=200MB")).start()?;

@@ -62,7 +62,7 @@ fn at_every_step(story: impl AsyncFn(&Cluster, &Node, u64) -> bool) {
 /// The client goes on by another host. The paused one wakes after the writer is forgotten, or in the name's next use.
 #[test]
 fn whatever_a_paused_host_passes_on_late_each_use_of_a_name_is_stored_once() {
-    for (segments, wakes_early) in [(1, false), (1, true), (3, false), (3, true)] {
+    let try_with = |segments, wakes_early| {
         at_every_step(async |cluster, host, steps| {
             let admin = cluster.stream("events", segments).await;
             let stream = cluster.client("till").await.stream("events").await.unwrap();
@@ -87,7 +87,13 @@ fn whatever_a_paused_host_passes_on_late_each_use_of_a_name_is_stored_once() {
             require_exactly(&read(&admin).await, 0..2 * EVENTS);
             true
         });
-    }
+    };
+    // Each case takes a minute, and has worlds of its own.
+    std::thread::scope(|threads| {
+        for (segments, wakes_early) in [(1, false), (1, true), (3, false), (3, true)] {
+            threads.spawn(move || try_with(segments, wakes_early));
+        }
+    });
 }
 
 /// The name decides which host has its primary container, and the client's calls may all go through one.
