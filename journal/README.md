@@ -60,6 +60,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 ## Using and running it
 
 - [only-the-programs-calls](only-the-programs-calls.md): when a batch is done, what a failed write does, and what makes a dead letter, without guesses.
+- [worker-write](worker-write.md): the size of a write's future, and a quadratic wait for acknowledgements.
 - [python](python.md): waiting without the GIL, when a stage commits, and fork.
 - [http-and-metrics](http-and-metrics.md): why the HTTP API is a client, and how metrics are gathered.
 - [true-answers](true-answers.md): one rule for an error's kind, counting skipped events, and what a timeout promises.

@@ -50,9 +50,10 @@ A worker, and the Python binding, write through `Transaction::append`, which doo
 
 ## Numbers
 
-| `test_unruly.py`, six at once on two cores | runs | runs that lost events |
+| `test_unruly.py`, six at once | runs | runs that lost events |
 | --- | --- | --- |
-| With the tracer | 120 | 7 |
-| With the prototype | 600 | 0 |
+| With the tracer, on two cores | 120 | 7 |
+| With the prototype, on two cores | 600 | 0 |
+| With these rules, at low priority on four cores of a crowded machine | 300 | 0 |
 
 All the examples in 0.3.0's documents, and `fraud.py`, run unchanged. Thirteen of the eighteen sound forms that tested the tracer need the option and the call.

@@ -241,6 +241,10 @@ impl Future for Ack {
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Result<()>> {
         let shut_down = |_| Err(Error::Interrupted("the client was shut down".into()));
-        self.acked.poll_unpin(cx).map(|result| result.unwrap_or_else(shut_down))
+        // Once a task had used up Tokio's budget, every other finished ack would wake it and stay pending. A
+        // `FuturesUnordered` would then poll its whole backlog for each 128 that it gave out.
+        tokio::task::unconstrained(&mut self.acked)
+            .poll_unpin(cx)
+            .map(|result| result.unwrap_or_else(shut_down))
     }
 }

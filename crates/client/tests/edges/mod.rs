@@ -1,6 +1,7 @@
 //! The client at its edges: errors that an application carries on after, addresses that change hands, and calls that
 //! must end. Each test that is named `control_…` is its neighbour without the trigger.
 
+mod acks;
 mod batches;
 mod blame;
 mod cancellations;
