@@ -61,7 +61,7 @@ def transact(client, stream):
 
 
 def work(client, source, output):
-    options = dict(name="python", commit_every=0.4, member_timeout=4, explicit_finish=True)
+    options = {"name": "python", "commit_every": 0.4, "member_timeout": 4, "explicit_finish": True}
     stage = client.stage(output, source=source, **options)
     while True:
         try:
@@ -73,7 +73,7 @@ def work(client, source, output):
 
 
 def job(client, source, output):
-    options = dict(name="job", commit_every=2, transaction_timeout=5, explicit_finish=True)
+    options = {"name": "job", "commit_every": 2, "transaction_timeout": 5, "explicit_finish": True}
     stage = client.stage(source, source=source, **options)
     for batch in stage:
         events = list(batch)
