@@ -15,3 +15,4 @@ When either is refused, the worker asks whether it is still a member. If it is n
 ## Tests
 
 `a_worker_that_was_paused_while_its_groups_state_was_cleared_rejoins` pauses the worker at each of its steps in turn, from its restore to its commit.
+It fails without the restore's part of the fix. The commit's part comes from reading, and no test needs it.
