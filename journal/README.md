@@ -40,6 +40,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [writers-across-scales](writers-across-scales.md): storing each event once, without a writer keeping state for each segment.
 - [writer-generations](writer-generations.md): forgetting a named writer, when any call may come late.
 - [lost-generations](lost-generations.md): what a restored cluster does with a generation that it never issued.
+- [locked-after-a-restore](locked-after-a-restore.md): why a restore locks writers' names and suspends tokens, where it once guessed.
 - [sharing-a-container](sharing-a-container.md): why each token has its own stamps, and how clients share a container's room.
 - [cheap-requests](cheap-requests.md): what each call can make a host hold, and what bounds it.
 - [one-record-scales](one-record-scales.md): why a scale seals in one record, and how commits and scales avoid starving each other.

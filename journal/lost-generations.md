@@ -22,4 +22,4 @@ The refusal says only what the cluster knows (`model/writer_generation.rs`):
 
 **Cost.** A writer must open its name again to replay a lost use, as in 0.2.0, and save the new generation. Heirs, their quota and the request that made them are gone. There is one new error.
 
-**What the rule cannot cover.** An opening that gives no generation does not say which use it means. That is [bug 407](bugs/407-restore-revives-a-forgotten-writer.md).
+**What the rule cannot cover.** An opening that gives no generation does not say which use it means. That was [bug 407](bugs/407-restore-revives-a-forgotten-writer.md), so [a restore now locks each name](locked-after-a-restore.md).

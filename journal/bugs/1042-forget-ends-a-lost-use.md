@@ -8,6 +8,6 @@ An interrupted Python replay that was run again met it too: `forget_writer` took
 
 **Fix.** [A lost generation is now always refused](../lost-generations.md), in a forget too. That file has the cost. Python's `forget_writer` takes a generation.
 
-A forget of the name's current use still ends it, as it is asked to. The cluster cannot know whether its writer has more to send, and calls a replay that then comes forgotten. `a_forget_before_the_replay_does_not_end_the_backups_own_use` is expected to fail.
+A forget of the backup's own use still ended it, and a replay that came later was called forgotten. Such a forget is now refused until the use has been opened, since [a restore locks each name](../locked-after-a-restore.md).
 
-**Tests.** `a_forget_before_the_replay_does_not_end_a_lost_generation`, `test_a_named_writer_resumes_only_the_current_generation`.
+**Tests.** `a_forget_before_the_replay_does_not_end_the_backups_own_use`, `a_forget_before_the_replay_does_not_end_a_lost_generation`, `test_a_named_writer_resumes_only_the_current_generation`.

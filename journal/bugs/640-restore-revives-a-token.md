@@ -6,8 +6,8 @@
 
 **Fix.** It also reads the location's newest readable backup, and revokes whatever that has as revoked or deleted.
 
-**What is left.** No restore can know of a revocation that came after the location's last backup. Its files are the same with and without that, so it must honour the token in both cases or in neither. Honouring no token would lock every client out after a disaster. Making `token revoke` wait for a backup was rejected, since it is urgent, and many clusters take one a day.
+**The rest.** No restore can know of a revocation that came after the location's last backup. Its files are the same with and without that, so it must honour the token in both cases or in neither. It now [suspends them all](../locked-after-a-restore.md), unless the operator has said to keep them. Making `token revoke` wait for a backup was rejected, since it is urgent, and many clusters take one a day.
 
-**Test.** `a_restore_of_an_earlier_backup_revives_no_token_that_a_later_one_has_as_revoked` has lost its mark. `a_restore_revives_no_token_that_was_revoked_after_the_last_backup` is expected to fail.
+**Test.** `a_restore_of_an_earlier_backup_revives_no_token_that_a_later_one_has_as_revoked`, `a_restore_revives_no_token_that_was_revoked_after_the_last_backup`.
 
-**Cost.** One more listing, index and attachment are read.
+**Cost.** One more listing, index and attachment are read. Clients wait until their tokens are resumed.

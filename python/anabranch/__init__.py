@@ -42,6 +42,7 @@ from .errors import (
     UnknownStreamError,
     WaitTimeoutError,
     WriterForgottenError,
+    WriterLockedError,
     WriterLostError,
 )
 from .positions import divide_position, join_positions
@@ -89,6 +90,7 @@ __all__ = [
     "WriteCounts",
     "Writer",
     "WriterForgottenError",
+    "WriterLockedError",
     "WriterLostError",
     "connect",
     "divide_position",

@@ -61,6 +61,10 @@ class WriterForgottenError(RefusedByStoreError):
     """That use of the writer's name is over. Replay none of its events."""
 
 
+class WriterLockedError(RefusedByStoreError):
+    """A restore has locked the writer's name. Open it with its generation, or else call `unlock_writer`."""
+
+
 class WriterLostError(RefusedByStoreError):
     """A restore has lost that use of the writer's name. Open the name afresh, and replay its events."""
 

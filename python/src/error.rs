@@ -20,6 +20,7 @@ import_exception!(anabranch.errors, UnfinishedBatchError);
 import_exception!(anabranch.errors, UnknownStreamError);
 import_exception!(anabranch.errors, WaitTimeoutError);
 import_exception!(anabranch.errors, WriterForgottenError);
+import_exception!(anabranch.errors, WriterLockedError);
 import_exception!(anabranch.errors, WriterLostError);
 
 pub fn exception(error: Error) -> PyErr {
@@ -35,6 +36,7 @@ pub fn exception(error: Error) -> PyErr {
         (ErrorKind::Refused, Error::Truncated { .. }) => TruncatedError::new_err(message),
         (ErrorKind::Refused, Error::UnknownStream(_)) => UnknownStreamError::new_err(message),
         (ErrorKind::Refused, Error::WriterForgotten) => WriterForgottenError::new_err(message),
+        (ErrorKind::Refused, Error::WriterLocked) => WriterLockedError::new_err(message),
         (ErrorKind::Refused, Error::WriterLost) => WriterLostError::new_err(message),
         (ErrorKind::Refused, error) if is_bad_request(&error) => RefusedError::new_err(message),
         (ErrorKind::Refused, _) => RefusedByStoreError::new_err(message),

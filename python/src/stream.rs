@@ -161,15 +161,15 @@ impl Stream {
         }))
     }
 
-    fn forget_writer(&self, name: String, generation: Option<String>) -> PyResult<Call> {
+    fn forget_writer(&self, name: String, generation: Option<String>, force: bool) -> PyResult<Call> {
         let stream = self.get()?;
         let generation = generation.map(parse_generation).transpose()?;
-        Ok(Call::new(async move {
-            match generation {
-                Some(generation) => stream.forget_writer_in(&name, generation).await,
-                None => stream.forget_writer(&name).await,
-            }
-        }))
+        Ok(Call::new(async move { stream.forget_writer_with(&name, generation, force.into()).await }))
+    }
+
+    fn unlock_writer(&self, name: String) -> PyResult<Call> {
+        let stream = self.get()?;
+        Ok(Call::new(async move { stream.unlock_writer(&name).await.map(drop) }))
     }
 
     fn reader(

@@ -17,6 +17,7 @@ import anabranch
 
 YEAR_2100 = 4_102_444_800
 BACKUP_VERSION = 3
+UNLOCKED = ("--names-never-reused", "--keep-tokens")
 
 
 @pytest.fixture(autouse=True, params=["0.2.0", "0.3.0"])
@@ -105,37 +106,37 @@ def test_a_killed_cluster_is_whole_and_its_backups_go_on_at_the_same_locations()
         go_on(client, 120)
         assert back_up("standby") == {BACKUP_VERSION}
     for location, last in [("backup", 110), ("standby", 120)]:
-        with running(f"from-{location}", f"--from-backup={location}") as client:
+        with running(f"from-{location}", f"--from-backup={location}", *UNLOCKED) as client:
             check(client, last)
 
 
 @pytest.mark.parametrize("location", ["backup", "standby"])
 def test_the_releases_backups_are_restored(location: str) -> None:
-    with running("restored", f"--from-backup={location}") as client:
+    with running("restored", f"--from-backup={location}", *UNLOCKED) as client:
         check(client, 100)
         go_on(client, 110)
 
 
 @pytest.mark.parametrize("site", ["0.3.0"], indirect=True)
-@pytest.mark.parametrize("flags", [["cluster"], ["restored", "--from-backup=backup"]])
+@pytest.mark.parametrize("flags", [["cluster"], ["restored", "--from-backup=backup", "--keep-tokens"]])
 def test_a_writers_generation_and_the_gaps_between_its_numbers_are_kept(flags: list[str]) -> None:
     with running(*flags) as client:
         with client.named_writer("payments", "till", generation=told("generation")) as till:
             till.write(100, "card-0", "100")
         check(client, 100)
+        client.unlock_writer("orders", "scattered")
         with client.named_writer("orders", "scattered") as scattered:
             for number in range(1, 41):
                 scattered.write(number * number, "key", str(number * number))
         assert [int(it.data) for it in client.reader("orders", until="tail")] == [n * n for n in range(1, 41)]
 
 
-@pytest.mark.parametrize("site", ["0.2.0"], indirect=True)
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1043: the release kept no hashes")
 def test_a_later_use_of_a_name_is_not_taken_for_one_that_began_under_the_release() -> None:
-    with running("restored", "--from-backup=backup") as client:
-        till = client.named_writer("payments", "till")
-        with pytest.raises(anabranch.RefusedError, match="earlier use"):
-            till.write(1, "card-1", "of another day").wait()
+    with running("restored", "--from-backup=backup", "--keep-tokens") as client:
+        with pytest.raises(anabranch.WriterLockedError, match="unlock_writer"):
+            client.named_writer("payments", "till")
+        client.unlock_writer("payments", "till")
+        go_on(client, 110)
 
 
 def test_a_standby_goes_on_at_the_releases_location_through_restarts_and_each_stage_is_restored() -> None:
@@ -157,5 +158,5 @@ def test_a_standby_goes_on_at_the_releases_location_through_restarts_and_each_st
                     time.sleep(0.1)
                     new = set(Path("standby").rglob("*index-*-standby-*")) - before
             assert sorted(new)[1].read_bytes()[0] == BACKUP_VERSION
-            with running(f"from-{last}", "--from-backup=standby") as client:
+            with running(f"from-{last}", "--from-backup=standby", *UNLOCKED) as client:
                 check(client, last)

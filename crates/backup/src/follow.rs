@@ -10,6 +10,7 @@ use anabranch_platform::{Backoff, Env, HealthReport, Metric};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::assurances::Assurances;
 use crate::contents::Kind;
 use crate::listings::{Listings, pause_after};
 use crate::needs::Needed;
@@ -38,6 +39,7 @@ pub struct Following {
     pub interval: Duration,
     /// For how long the first backup of each hour stays.
     pub keep_for: Duration,
+    pub assurances: Assurances,
 }
 
 /// Files that have been found missing or damaged, on which the standby would otherwise build for ever.
@@ -82,6 +84,7 @@ pub async fn follow(
         })
     });
     let mut run = Run::start(&client, target, Kind::Standby, progress).await?;
+    run.assurances = following.assurances;
     let (mut pruning, faulty, mut newest) = (None, Faulty::default(), None);
     let mut listings = Listings::default();
     let superseded = watch::Sender::new(Vec::new());

@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::assurances::Assurances;
 use crate::contents::{Attachment, Contents, IndexName};
 use crate::migration::{decode, learn_level};
 use crate::target::Target;
@@ -37,6 +38,8 @@ pub struct AtCut {
     pub access: Option<Attachment>,
     /// The run's later attachments are for later backups.
     pub next_attachment: u64,
+    /// They hold for every restore of this backup.
+    pub assurances: Assurances,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -59,6 +62,7 @@ pub struct Summary {
     pub cut: Cut,
     pub groups: usize,
     pub event_bytes: u64,
+    pub assurances: Assurances,
 }
 
 impl Backup {
@@ -143,8 +147,14 @@ impl Backup {
         let (Index { source, .. }, saved) = (&self.index, &self.at_cut()?.cut);
         let mut cut = saved.cut.clone();
         cut.positions.iter_mut().for_each(|it| it.cluster = Some(*source));
-        let event_bytes = self.event_bytes();
-        Ok(Summary { source: *source, cut, groups: Catalog::decode(saved)?.group_count(), event_bytes })
+        let (event_bytes, assurances) = (self.event_bytes(), self.at_cut()?.assurances);
+        Ok(Summary {
+            source: *source,
+            cut,
+            groups: Catalog::decode(saved)?.group_count(),
+            event_bytes,
+            assurances,
+        })
     }
 
     /// Names the folder that a promotion would give its cluster.

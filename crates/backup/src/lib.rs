@@ -4,6 +4,7 @@
 //! objects, and then an *index*, which alone makes them a backup. So one that is interrupted leaves no half backup.
 
 mod access;
+mod assurances;
 mod contents;
 mod continuity;
 mod copy;
@@ -28,6 +29,7 @@ mod tuning;
 mod verify;
 mod writers;
 
+pub use assurances::Assurances;
 pub use contents::{Contents, IndexName, Kind};
 pub use folder::Folder;
 pub use follow::{Following, follow};
@@ -35,7 +37,7 @@ pub use index::{Backup, Summary, list};
 pub use offline::{OfflineBackup, Scratch};
 pub use progress::{Progress, Step};
 pub use prune::{Keep, Pruned, prune};
-pub use restore::{Restore, Restored};
+pub use restore::{ISSUED_TOKEN_LIFETIME, Restore, Restored};
 pub use run::{Run, Saved};
 pub use target::Target;
 pub use verify::{verify, verify_newest};

@@ -9,7 +9,8 @@ use anabranch_model::Result;
 use anabranch_model::formats::BACKUP;
 use anabranch_platform::{Env, not_finalised};
 use anabranch_schema::{Changes, Migration, Versions};
-use anabranch_wire::calls::backup::{AccessRecords, WriterEvent};
+use anabranch_wire::calls::backup::{AccessRecords, WriterEvent, WriterFact};
+use anabranch_wire::migration::EventSample;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -27,6 +28,8 @@ static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<Index>("Index")
         .reads::<AccessRecords>("list((text, bytes))")
         .reads::<Vec<WriterEvent>>("list(WriterEvent)")
+        .added("AtCut", "assurances")
+        .converted("WriterFact", "FirstEvent", |_: EventSample| WriterFact::nothing())
         .build()
 });
 

@@ -18,6 +18,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::access::SavedAccess;
+use crate::assurances::Assurances;
 use crate::contents::{Attachment, Contents, FOLDER, IndexName, Kind, containers_file, run_file};
 use crate::copy::{AllWanted, Copier, missing_bytes};
 use crate::folder::Folder;
@@ -54,6 +55,8 @@ pub struct Run {
     is_broken: bool,
     /// As [`Saved::files_checked`].
     pub(crate) files_checked: Option<Timestamp>,
+    /// They are saved with each of its backups.
+    pub assurances: Assurances,
 }
 
 pub struct Saved {
@@ -133,6 +136,7 @@ impl Run {
             unnoted: target.folder.clone(),
             next_attachment: 0,
             is_broken: false,
+            assurances: Assurances::default(),
             files_checked,
             env,
             kind,
@@ -303,7 +307,13 @@ impl Run {
 
     async fn finish(&mut self, cut: BackupCut, time: Timestamp, copied_bytes: u64) -> Result<Saved> {
         let (writers, access) = (self.feeds.saved(), self.access.attachment());
-        let at_cut = Some(AtCut { cut, writers, access, next_attachment: self.next_attachment });
+        let at_cut = Some(AtCut {
+            cut,
+            writers,
+            access,
+            next_attachment: self.next_attachment,
+            assurances: self.assurances,
+        });
         let index = Index { at_cut, ..self.index.clone() };
         let (name, superseded) = self.write_index(self.kind, time, encode(&self.env, &index)?).await?;
         self.number += 1;

@@ -78,7 +78,7 @@ impl Verifier {
     async fn problems(&mut self, backup: &Backup) -> Result<Vec<String>> {
         let mut problems = Vec::from_iter(self.faults(backup, |_| true).await?.into_iter().map(|it| it.what));
         let unbuilt = problem_in(
-            Seeds::build(&self.target, &Contents::default(), backup, backup.heir()).await.map(drop),
+            Seeds::build(&self.target, &Contents::default(), backup, backup.heir(), true).await.map(drop),
         )?;
         problems.extend(unbuilt.filter(|it| !problems.contains(it)));
         match self.target.has(&backup.name.to_string()).await? {

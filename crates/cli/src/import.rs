@@ -10,7 +10,7 @@
 //! The store keeps no event beside its number. So a number that may be used, and that no digest lets this run compare, is
 //! refused, unless the user vouches for it.
 
-use anabranch_client::{InputDigest, NamedWriter, Stream, WriteCounts};
+use anabranch_client::{InputDigest, NamedWriter, WriteCounts};
 use anabranch_model::{Event, MAX_EVENT_BYTES, Sequence};
 use anyhow::{Result, bail, ensure};
 
@@ -93,8 +93,7 @@ struct Check {
 }
 
 impl Import {
-    pub async fn open(stream: &Stream, name: &str, used: UsedNumbers, first: Sequence) -> Result<Self> {
-        let writer = stream.named_writer(name).await?;
+    pub async fn open(writer: NamedWriter, used: UsedNumbers, first: Sequence) -> Result<Self> {
         let recorded = writer.recorded_inputs().await?;
         Ok(Self {
             writer,

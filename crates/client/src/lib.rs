@@ -38,6 +38,7 @@ mod nodes;
 mod position;
 mod prefetch;
 mod reader;
+mod restored;
 mod resumable;
 mod settings;
 mod state;

@@ -4,16 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{
-    Compaction, ContainerId, Error, GenerationInStream, KeyRange, Position, Result, Segment, StreamId,
-    StreamMap, StreamName, StreamSettings, Timestamp, WriterGeneration,
+    Compaction, ContainerId, Error, GenerationInStream, KeyRange, Position, Principal, Result, Segment,
+    StreamId, StreamMap, StreamName, StreamSettings, Timestamp, WriterGeneration, WriterName,
 };
 use anabranch_wire::calls::control::{
     ConfigureStream, DeleteStream, DescribeStream, GetBase, GetHead, NewRequestId, OpenStream, OpenTopic,
     Scale, ScalePlan, SetCompaction, StreamDescription, TakeCut,
 };
-use anabranch_wire::calls::events::{ListSegments, MAX_CALL_ITEMS};
+use anabranch_wire::calls::events::{ListSegments, MAX_CALL_ITEMS, WriterNames};
 
-use crate::append::{Name, SegmentMapCache};
+use crate::append::{Name, SegmentMapCache, unlock};
 use crate::transport::{Hosts, Need, Probe, Wait, retry_query};
 use crate::writer::{Buffer, Outlet};
 use crate::{
@@ -25,7 +25,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Stream(pub(crate) Arc<StreamState>);
 
-/// Whether a change is made even if it takes events from a reader group.
+/// Whether a change is made even if it takes events from a reader group, or from a writer's replay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Force {
     No,
@@ -68,7 +68,8 @@ impl Stream {
         Writer::new(self.0.outlet.clone())
     }
 
-    /// A writer that numbers its own events, and so can replay them after a restart.
+    /// A writer that numbers its own events, and so can replay them after a restart. A name that a restore has
+    /// [locked](Error::WriterLocked) opens only with [`Stream::resume_writer`].
     pub async fn named_writer(&self, name: &str) -> Result<NamedWriter> {
         let outline = self.0.map_cache.outline(self.map()).await?;
         NamedWriter::open(&self.0.outlet, outline, Name::find(&self.0.map_cache, name).await?.open().await?)
@@ -102,7 +103,7 @@ impl Stream {
     /// Frees what the store remembers of a named writer, and stops any process that still has it open. The name starts
     /// afresh when it is next opened, so anything that it then replays is stored again.
     pub async fn forget_writer(&self, name: &str) -> Result<()> {
-        Name::find(&self.0.map_cache, name).await?.forget(None).await
+        self.forget_writer_with(name, None, Force::No).await
     }
 
     /// As [`Stream::forget_writer`], but it spares any later generation.
@@ -112,7 +113,35 @@ impl Stream {
 
     /// The same, for a generation that may be of another stream with this one's name.
     pub async fn forget_writer_in(&self, name: &str, given: GenerationInStream) -> Result<()> {
-        Name::find(&self.0.map_cache, name).await?.forget(Some(given)).await
+        self.forget_writer_with(name, Some(given), Force::No).await
+    }
+
+    /// Forgets the `given` generation, or else whichever the name has. With force it does so even if a restore has
+    /// [locked](Error::WriterLocked) the name, and a replay of that use is then refused as forgotten.
+    pub async fn forget_writer_with(
+        &self,
+        name: &str,
+        given: Option<GenerationInStream>,
+        force: Force,
+    ) -> Result<()> {
+        Name::find(&self.0.map_cache, name).await?.forget(given, force == Force::Yes).await
+    }
+
+    /// Lets a name that a restore has [locked](Error::WriterLocked) be opened and forgotten as any other. If it was
+    /// forgotten and used again after the backup, that later use's replay can then be skipped. Tells whether the name is in use.
+    pub async fn unlock_writer(&self, name: &str) -> Result<bool> {
+        unlock(&self.0.map_cache, WriterNames::Own(WriterName::of(name))).await
+    }
+
+    /// The same for a name of another `client` of a secure cluster. It takes the admin right.
+    pub async fn unlock_writer_of(&self, client: &str, name: &str) -> Result<bool> {
+        let owner = Principal { client: client.parse()?, grants: Vec::new() };
+        unlock(&self.0.map_cache, WriterNames::Stored(owner.own_writer_name(WriterName::of(name)))).await
+    }
+
+    /// The same for every name in the stream. It takes the admin right.
+    pub async fn unlock_all_writers(&self) -> Result<()> {
+        unlock(&self.0.map_cache, WriterNames::All).await.map(drop)
     }
 
     pub async fn reader(&self, options: ReadOptions) -> Result<Reader> {

@@ -10,13 +10,11 @@
 use std::cmp::Ordering;
 
 use anabranch_model::{
-    CallerId, ClientId, Error, Event, EventHeader, KeyHash, KeyRange, Offset, Resource, Result, SegmentId,
-    Sequence, ShadowId, StreamId, Timestamp, WriterId,
+    CallerId, ClientId, Error, EventHeader, KeyHash, KeyRange, Offset, Resource, Result, SegmentId, Sequence,
+    ShadowId, StreamId, Timestamp, WriterId,
 };
 use anabranch_wire::calls::events::{Append, Counter, Mark, Outcome, PieceId, Sequenced, Source, Term};
-use anabranch_wire::input_digest::EventSample;
 use anabranch_wire::voucher::Voucher;
-use bytes::Bytes;
 
 use super::run::{Extent, ObjectNumber, Run, RunId};
 use super::writers::{Displacement, MarkUpdate, Marks};
@@ -133,24 +131,6 @@ impl State {
             check_events(events, keys, saw)?;
         }
         Ok(verdict)
-    }
-
-    /// The records that go with an append which is to be stored, if it has some of a generation's first events here.
-    pub fn first_events(&self, append: &Append, events: &Bytes) -> Option<Vec<Record>> {
-        let Source::Writer(Sequenced { writer: WriterId::Named(name, _), first, last, opening, .. }) =
-            append.source
-        else {
-            return None;
-        };
-        let stream = self.segment(append.segment).ok()?.stream;
-        let lacking = Some(self.marks.named.lacking_first_events((stream, name))).filter(|it| *it > 0)?;
-        let mut events = events.clone();
-        let record = |number| {
-            let sample = EventSample::of(number, &Event::split_from(&mut events).ok()?);
-            Some(Record::FirstEvent { stream, name, sample })
-        };
-        let numbers = opening?.gaps.numbers(first, last).into_iter().flat_map(|series| series.numbers());
-        numbers.take(lacking).map(record).collect()
     }
 
     /// Refuses to begin a shadow beyond the limit, or to make one count for more. Waiting would not help transactions

@@ -48,7 +48,6 @@ use anabranch_schema::Migration;
 use anabranch_wire::calls::control::Identified;
 use anabranch_wire::calls::events::{PieceId, WriterChange};
 use anabranch_wire::calls::orders::{OpenTransactions, Order};
-use anabranch_wire::input_digest::EventSample;
 use serde::{Deserialize, Serialize};
 
 pub use self::append::unchecked;
@@ -213,11 +212,15 @@ pub enum Record {
     },
     /// Security has been turned on or off, so often in all. Every named writer is forgotten.
     SecurityChanged(u32),
-    /// A named writer has stored its first event in this container.
-    FirstEvent {
+    /// A name that a restore has locked has been opened with its generation.
+    LockedWriterOpened {
         stream: StreamId,
         name: WriterName,
-        sample: EventSample,
+    },
+    /// Without a name, all of the stream's.
+    UnlockWriters {
+        stream: StreamId,
+        name: Option<WriterName>,
     },
 }
 
@@ -249,9 +252,10 @@ impl StateMachine for State {
                 self.feeds.end_all();
                 self.truncate_all_number_pages();
             }
-            Record::FirstEvent { stream, name, sample } => {
-                self.marks.named.note_first_event((stream, name), sample);
-                self.feeds.record(|| self.marks.named.describe_first_event((stream, name), sample));
+            Record::LockedWriterOpened { stream, name } => self.marks.named.note_opened((stream, name)),
+            Record::UnlockWriters { stream, name } => {
+                self.feeds.record(|| self.marks.named.describe_unlocking(stream, name));
+                self.marks.named.unlock(stream, name);
             }
             Record::NumberPage { stream, name } => self.append_number_page((stream, name), body),
             Record::SortedPage { stream } => _ = self.append_to_number_pages(stream, body),

@@ -3,9 +3,11 @@
 use std::sync::LazyLock;
 
 use anabranch_model::formats::CONTAINER_LOG;
-use anabranch_model::{Offset, codec};
+use anabranch_model::{Offset, StreamId, WriterName, codec};
 use anabranch_schema::Part::{Constant, Field, Variant};
 use anabranch_schema::{Changes, Migration, Versions, fields};
+use anabranch_wire::migration::EventSample;
+use serde::{Deserialize, Serialize};
 
 use super::time_index::{TimeIndex, UNKNOWN};
 use super::writers::Displacement;
@@ -14,6 +16,14 @@ use crate::backup::StreamCopy;
 
 pub static VERSIONS: Versions = Versions::new(CONTAINER_LOG, &[&RELEASE_0_3, &RELEASE_0_2, &RELEASE_0_1]);
 
+/// A record of release 0.3.0. It is read as one that does nothing.
+#[derive(Serialize, Deserialize)]
+struct FirstEvent {
+    stream: StreamId,
+    name: WriterName,
+    sample: EventSample,
+}
+
 /// From release 0.3.0 to today's types.
 static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
     Changes::since(include_str!("../../../formats/released/container-log-8.schema"))
@@ -21,6 +31,9 @@ static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<State>("State")
         .reads::<StreamCopy>("StreamCopy")
         .added("SegmentState", "links")
+        .added("NamedWriters", "locks")
+        .dropped("NamedWriters", "first_events")
+        .converted("Record", "FirstEvent", |_: FirstEvent| Record::Logged(Vec::new()))
         .build()
 });
 

@@ -1,4 +1,4 @@
-//! A container's side of opening, fencing, flushing and forgetting named writers, and of writers that come back after a long time.
+//! A container's side of opening, fencing, flushing, forgetting and unlocking named writers, and of writers that come back after a long time.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use anabranch_model::{Error, Offset, Resource, Result, Segment, SegmentId, codec
 use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::events::{
     ChainEnd, ChangeWriter, FindOldNumbers, FoundNumbers, GetFinalMarks, GetMarks, Mark, Outcome,
-    Registration, WriterChange, Written,
+    Registration, UnlockWriters, WriterChange, WriterNames, Written,
 };
 
 use super::core::Core;
@@ -18,13 +18,16 @@ use super::{Container, Origin};
 impl Container {
     pub async fn marks(
         &self,
-        GetMarks { name, segments, .. }: &GetMarks,
+        GetMarks { name, segments, meant, .. }: &GetMarks,
     ) -> Result<(Registration, Vec<Mark>)> {
         let first =
             segments.first().ok_or_else(|| Error::Invalid("marks are asked for in no segment".into()))?;
         self.for_client(|core| {
-            let state = core.state();
-            let (named, key) = (&state.marks().named, (state.segment(*first)?.stream, *name));
+            let key @ (stream, name) = (core.state().segment(*first)?.stream, *name);
+            if core.state().marks().named.validate_opening(key, *meant)? {
+                core.propose(Record::LockedWriterOpened { stream, name }, SpaceClass::Data);
+            }
+            let (state, named) = (core.state(), &core.state().marks().named);
             let mark = |&id| {
                 Ok(Mark {
                     sequence: named.mark(key, id),
@@ -116,12 +119,15 @@ impl Container {
     }
 
     pub async fn change_writer(&self, request: &ChangeWriter) -> Result<Registration> {
-        let &ChangeWriter { client, segment, name, mut change, begins_use, .. } = request;
+        let &ChangeWriter { client, segment, name, mut change, begins_use, force, .. } = request;
         self.for_client(|core| {
             let stream = core.state().segment(segment)?.stream;
             // Since the client chose one, a backup may have been told that all below the next have been issued.
             if let (WriterChange::Register { generation, .. }, true) = (&mut change, begins_use) {
                 *generation = core.state().marks().named.next_generation();
+            }
+            if !force {
+                core.state().marks().named.require_replay_begun((stream, name), change)?;
             }
             let limit = core.limits().of(client, Resource::NamedWriters);
             if core.state().marks().named.validate(client, (stream, name), change, limit)? {
@@ -133,6 +139,21 @@ impl Container {
                 _ => None,
             };
             Ok(Registration { counter, ..core.state().registration((stream, name)) })
+        })
+        .await
+    }
+
+    pub async fn unlock_writers(&self, request: &UnlockWriters) -> Result<bool> {
+        let name = match request.names {
+            WriterNames::Own(name) | WriterNames::Stored(name) => Some(name),
+            WriterNames::All => None,
+        };
+        self.for_client(|core| {
+            let stream = core.state().segment(request.segment)?.stream;
+            if core.state().marks().named.locks().among(stream, name).next().is_some() {
+                core.propose(Record::UnlockWriters { stream, name }, SpaceClass::Data);
+            }
+            Ok(name.is_some_and(|name| core.state().marks().named.holder((stream, name)).is_some()))
         })
         .await
     }

@@ -6,7 +6,7 @@ use anabranch_container::Container;
 use anabranch_model::{ContainerId, Error, Result, Right};
 use anabranch_wire::calls::events::{
     ChangeWriter, EventsCall, FindCommit, FindOldNumbers, FindTime, GetChainEnd, GetFinalMarks, GetMarks,
-    GetSeals, ListSegments,
+    GetSeals, ListSegments, UnlockWriters,
 };
 use anabranch_wire::rpc::{Call, Inbound, Peer, Responder};
 
@@ -78,6 +78,16 @@ impl Host {
                     match host.local_or_relay(request.container, request.no_relay)? {
                         Owner::Local(container) => container.change_writer(&request).await,
                         Owner::Remote(owner) => owner.call(&ChangeWriter { no_relay: true, ..request }).await,
+                    }
+                })
+            }
+            EventsCall::UnlockWriters(Inbound { request, responder, .. }) => {
+                self.answer(responder, |host| async move {
+                    match host.local_or_relay(request.container, request.no_relay)? {
+                        Owner::Local(container) => container.unlock_writers(&request).await,
+                        Owner::Remote(owner) => {
+                            owner.call(&UnlockWriters { no_relay: true, ..request }).await
+                        }
                     }
                 })
             }

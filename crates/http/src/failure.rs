@@ -20,6 +20,8 @@ pub struct Failure {
     is_final: bool,
     /// Tells a generation that must be replayed from one that was forgotten.
     is_lost: bool,
+    /// A restore has locked the writer's name.
+    is_locked: bool,
 }
 
 impl Failure {
@@ -30,6 +32,7 @@ impl Failure {
             message: message.to_string(),
             is_final: false,
             is_lost: false,
+            is_locked: false,
         }
     }
 
@@ -56,6 +59,9 @@ impl Failure {
         if self.is_lost {
             json["lost"] = true.into();
         }
+        if self.is_locked {
+            json["locked"] = true.into();
+        }
         json
     }
 }
@@ -69,7 +75,9 @@ impl From<Error> for Failure {
             (Error::Denied(_) | Error::OverQuota { .. }, _) => StatusCode::FORBIDDEN,
             (Error::ClusterFull { .. }, _) => StatusCode::INSUFFICIENT_STORAGE,
             (Error::NotFound(_) | Error::UnknownStream(_), _) => StatusCode::NOT_FOUND,
-            (Error::StreamExists(_) | Error::InUse(_) | Error::Superseded, _) => StatusCode::CONFLICT,
+            (Error::StreamExists(_) | Error::InUse(_) | Error::WriterLocked | Error::Superseded, _) => {
+                StatusCode::CONFLICT
+            }
             (Error::Truncated { .. } | Error::WriterForgotten | Error::WriterLost, _) => StatusCode::GONE,
             (Error::TooLarge { .. }, _) => StatusCode::PAYLOAD_TOO_LARGE,
             (_, ErrorKind::Refused) => StatusCode::INTERNAL_SERVER_ERROR,
@@ -81,6 +89,7 @@ impl From<Error> for Failure {
             message: error.to_string(),
             is_final,
             is_lost: error == Error::WriterLost,
+            is_locked: error == Error::WriterLocked,
         }
     }
 }

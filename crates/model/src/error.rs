@@ -131,6 +131,13 @@ pub enum Error {
         "{0} is a Kafka topic, which a client from before release 0.4.0 would misread; upgrade the client"
     )]
     IsTopic(StreamName),
+    #[error(
+        "a restore has locked this writer's name, which may have been forgotten or used again since the backup. With a \
+         client of release 0.4.0 or later, open it with the generation that it wrote in, replay its events, and only then \
+         forget it, by that generation. If the name was never reused, unlock it with `anabranch writer unlock`, \
+         `unlock_writer` or a POST to .../writer/unlock. To give up its replay, forget it with force"
+    )]
+    WriterLocked,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -217,6 +224,7 @@ impl Error {
             | Self::WriterForgotten
             | Self::WriterLost
             | Self::IsTopic(_)
+            | Self::WriterLocked
             | Self::Superseded
             | Self::Denied(_) => ErrorKind::Refused,
             Self::OverQuota { resource, .. } | Self::ClusterFull { resource, .. } => {

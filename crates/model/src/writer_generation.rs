@@ -7,6 +7,7 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +110,14 @@ impl TryFrom<String> for GenerationInStream {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl FromStr for GenerationInStream {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
         let parse = || {
             let (stream, generation) = text.split_once('-')?;
             Some(Self(StreamId(stream.parse().ok()?), WriterGeneration(generation.parse().ok()?)))

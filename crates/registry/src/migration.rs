@@ -19,7 +19,11 @@ static VERSIONS: Versions = Versions::new(REGISTRY, &[&RELEASE_0_3, &RELEASE_0_2
 
 /// From release 0.3.0 to today's types.
 static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
-    reading_kinds(Changes::since(include_str!("../../../formats/released/registry-8.schema"))).build()
+    reading_kinds(Changes::since(include_str!("../../../formats/released/registry-8.schema")))
+        .added("Restoration", "locks_names")
+        .added("Restoration", "suspends_tokens")
+        .added("TokenDescription", "suspended")
+        .build()
 });
 
 /// From release 0.2.0 to 0.3.0.

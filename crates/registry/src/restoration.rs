@@ -23,6 +23,9 @@ pub struct Restoration {
     pub folder: Option<ClusterId>,
     /// For containers that have no seed. Release 0.2.0 recorded none.
     pub gaps: Vec<Gap>,
+    /// Whether its writers' names began locked.
+    pub locks_names: bool,
+    pub suspends_tokens: bool,
 }
 
 impl Record for Restoration {

@@ -42,20 +42,6 @@ impl InputDigest {
     }
 }
 
-/// What one number of a generation means. It tells a replay of that generation from another use of its name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EventSample {
-    pub sequence: Sequence,
-    hash: u64,
-}
-
-impl EventSample {
-    /// The time and the headers are left out, since they may be those of the run.
-    pub fn of(sequence: Sequence, event: &Event) -> Self {
-        Self { sequence, hash: xxh3_64_with_seed(event.payload(), xxh3_64_with_seed(event.key(), 0)) }
-    }
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordedInputs {
     /// How often one has been recorded.

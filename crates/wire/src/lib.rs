@@ -9,7 +9,7 @@ pub mod delays;
 pub mod encryption;
 pub mod input_digest;
 pub mod links;
-mod migration;
+pub mod migration;
 pub mod pressure;
 pub mod protocol;
 pub mod routes;

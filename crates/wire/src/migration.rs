@@ -4,7 +4,9 @@ use std::sync::LazyLock;
 
 use anabranch_model::Level;
 use anabranch_schema::Changes;
+use serde::{Deserialize, Serialize};
 
+use crate::calls::backup::WriterFact;
 use crate::calls::control::ControlCall;
 use crate::calls::health::HealthCall;
 use crate::calls::log_server::LogServerCall;
@@ -24,6 +26,13 @@ fn is_retired(Method { service, call }: Method) -> bool {
         || (service, call) == (ControlCall::NUMBER, 90)
 }
 
+/// Release 0.3.0 kept these for a named writer's first events. They are read and dropped.
+#[derive(Serialize, Deserialize)]
+pub struct EventSample {
+    sequence: u64,
+    hash: u64,
+}
+
 /// Since release 0.3.0.
 fn changes() -> Changes {
     Changes::since(include_str!("../../../formats/released/protocol-20.schema"))
@@ -32,6 +41,17 @@ fn changes() -> Changes {
         .added("CreateStream", "partitions")
         .added("StreamSummary", "partitions")
         .dispensable("StreamSummary", "partitions")
+        .added("GetMarks", "meant")
+        .dispensable("GetMarks", "meant")
+        .added("ChangeWriter", "force")
+        .dispensable("ChangeWriter", "force")
+        .added("TokenDescription", "suspended")
+        .dispensable("TokenDescription", "suspended")
+        .dropped("events::Registration", "inherited")
+        .reverted("events::Registration", "inherited", |()| Some(Vec::<EventSample>::new()))
+        .converted("WriterFact", "FirstEvent", |_: EventSample| WriterFact::nothing())
+        .reverted("WriterFact", "Locked", |()| Some(WriterFact::nothing()))
+        .reverted("WriterFact", "Unlocked", |()| Some(WriterFact::nothing()))
 }
 
 #[test]

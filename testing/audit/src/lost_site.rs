@@ -37,6 +37,23 @@ pub struct LostSite {
     isolated: Option<bool>,
 }
 
+/// How the operator gets the clients past what a restore locks.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Runbook {
+    /// The standby is told that names are never reused, and to keep the tokens.
+    Beforehand,
+    /// The names are unlocked and the tokens resumed once the new cluster serves.
+    Afterwards,
+    /// The tokens are resumed, and the tellers give their generations.
+    ByGeneration,
+}
+
+impl Runbook {
+    fn of(seed: u64) -> Self {
+        [Self::Beforehand, Self::Afterwards, Self::ByGeneration][(seed % 3) as usize]
+    }
+}
+
 /// All that is left of the first site.
 struct Remains {
     bank: Bank,
@@ -123,7 +140,11 @@ impl LostSite {
         let mut cluster = Cluster::start(binary, schedule.shape, data.path(), &logs, is_isolated)?;
         let mut load = Load::start(cluster.access(None)?, &logs, seed, Mix::Quiet)?;
         let bank = Bank::open(&mut load);
-        let mut standby = cluster.operate(&["backup", "--follow", "--to", &vault])?;
+        let mut follow = vec!["backup", "--follow", "--to", &vault];
+        if Runbook::of(seed) == Runbook::Beforehand {
+            follow.extend(["--names-never-reused", "--keep-tokens"]);
+        }
+        let mut standby = cluster.operate(&follow)?;
         wait_for("the first backup", || {
             Ok(cluster.ask(&["backup", "verify", &vault])?.status.success().then_some(()))
         })?;
@@ -169,6 +190,8 @@ fn restore_site(seed: u64, binary: &Path, evidence: &Path, remains: Remains, rng
     let (took, said) = (started.elapsed(), serde_json::from_slice::<serde_json::Value>(&output.stdout)?);
     let time = Timestamp(said["time"].as_u64().context("the restore has not said the backup's time")?);
 
+    lift_locks(Runbook::of(seed), binary, &cluster, &said, &remains.bank)?;
+
     let (hosts, ca) = (cluster.addresses(Role::Host), cluster.certs.as_ref().map(|it| it.join("ca.pem")));
     let how = format!("{} on {} hosts", if is_in_place { "in place" } else { "by copying" }, hosts.len());
     let access = Access { hosts, ca, http: Vec::new(), python: None, command: None, token_file: None };
@@ -177,7 +200,41 @@ fn restore_site(seed: u64, binary: &Path, evidence: &Path, remains: Remains, rng
     let deposits = remains.bank.close(load)?;
     let age = remains.lost_at.since(time);
     println!(
-        "seed {seed}: restored {how} in {took:.1?}, from a backup {age:.1?} old, and checked {deposits} deposits"
+        "seed {seed}: restored {how} in {took:.1?}, with the runbook {:?}, from a backup {age:.1?} old, and checked {deposits} deposits",
+        Runbook::of(seed)
     );
+    Ok(())
+}
+
+/// With no more than what the restore has `said`.
+fn lift_locks(
+    runbook: Runbook,
+    binary: &Path,
+    cluster: &anabranch_processes::Cluster,
+    said: &serde_json::Value,
+    bank: &Bank,
+) -> Result<()> {
+    let (is_locked, is_secure) = (runbook != Runbook::Beforehand, cluster.certs.is_some());
+    ensure!(
+        said["names_locked"] == is_locked && said["tokens_suspended"] == (is_locked && is_secure),
+        "{said}"
+    );
+    let run = |words: [&str; 3]| {
+        let mut command = Command::new(binary);
+        command.args(words).args(["--connect", &cluster.hosts()]).stdout(Stdio::null());
+        command.envs(cluster.certs.as_ref().map(|it| ("ANABRANCH_CA", it.join("ca.pem"))));
+        command.envs(said["token"].as_str().map(|it| ("ANABRANCH_TOKEN", it)));
+        ensure!(command.status()?.success(), "{words:?} has failed");
+        Ok(())
+    };
+    if is_locked && is_secure {
+        run(["token", "resume", "--all"])?;
+    }
+    if runbook != Runbook::ByGeneration {
+        bank.drop_generations();
+    }
+    if is_locked && !bank.has_all_generations() {
+        run(["writer", "unlock", "--all"])?;
+    }
     Ok(())
 }

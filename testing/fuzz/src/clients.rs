@@ -199,7 +199,10 @@ impl<'a> Scene<'a> {
                 };
                 caller.call_while_wanted(request).await.map(drop)
             }
-            0 => caller.call(GetMarks { no_relay, container, name, segments }).await.map(drop),
+            0 => caller
+                .call(GetMarks { no_relay, container, name, segments, meant: Default::default() })
+                .await
+                .map(drop),
             1 => {
                 let register = WriterChange::Register {
                     generation: WriterGeneration(0),
@@ -230,6 +233,7 @@ impl<'a> Scene<'a> {
                         name,
                         change,
                         begins_use: false,
+                        force: false,
                     })
                     .await
                     .map(drop)

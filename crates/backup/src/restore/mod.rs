@@ -7,6 +7,7 @@
 //! It then looks at the location again, and its [`Restoration`] binds the registry to one backup for good.
 
 mod cut;
+mod locks;
 mod objects;
 mod promotion;
 mod seeds;
@@ -17,15 +18,17 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anabranch_client::Client;
 use anabranch_host::backup::{cluster_folder, seal_file};
 use anabranch_ledger::{Init, Initialised};
-use anabranch_model::{ClusterId, ContainerId, Cut, Error, LogId, Result};
+use anabranch_model::{ClusterId, ContainerId, Cut, Error, LogId, Result, Secret};
 use anabranch_platform::Backoff;
 use anabranch_registry::records::HostRecord;
 use anabranch_registry::{Registry, Restoration, RestoreNonce, SeedFolder, Tokens};
 use anabranch_wire::calls::orders::Phase;
 use futures::{StreamExt, TryStreamExt, stream};
+pub use locks::ISSUED_TOKEN_LIFETIME;
 pub(crate) use seeds::Seeds;
 
 use crate::access;
+use crate::assurances::Assurances;
 use crate::contents::Contents;
 use crate::index::Backup;
 use crate::needs::{Inventory, require_faultless};
@@ -42,6 +45,8 @@ pub struct Restore {
     pub storage: Option<Target>,
     /// A promotion checks no object, and so may use up whole backups for the sake of a damaged one.
     pub is_unverified: bool,
+    /// Beside those that were saved with the backup.
+    pub assurances: Assurances,
     pub registry: Registry,
     /// As for `anabranch init`.
     pub copies: usize,
@@ -58,6 +63,8 @@ pub struct Restored {
     pub cut: Cut,
     /// The cluster had been created before this restore began.
     pub existed: bool,
+    /// An administrator's, if the backup's are suspended.
+    pub token: Option<Secret>,
 }
 
 impl Restore {
@@ -84,7 +91,9 @@ impl Restore {
         self.progress.begin("tidying up", 0);
         let cut = cut::find(self.storage.as_ref().unwrap_or(&self.target), &client, &from);
         let (cut, ()) = futures::try_join!(cut, self.tidy(from.folder.unwrap_or(cluster)))?;
-        Ok(Restored { cluster, from, cut, existed: existing.is_some() })
+        locks::lift(&client, &from, self.assurances).await?;
+        let token = locks::issue_admin_token(&self.target.env, &client, &from).await?;
+        Ok(Restored { cluster, from, cut, existed: existing.is_some(), token })
     }
 
     /// Whether the cluster came from this location, and in this way.
@@ -148,10 +157,12 @@ impl Restore {
         let cluster = Self::id_for(&backup, nonce);
         self.require_no_other_backup(cluster, &backup).await?;
 
+        let assured = self.assurances | backup.at_cut()?.assurances;
+        let locks_names = !assured.names_never_reused;
         let seeds = match &self.storage {
             Some(storage) => {
                 let (seeds, inventory) = (
-                    self.build_seeds(&contents, &backup, cluster).await,
+                    self.build_seeds(&contents, &backup, cluster, locks_names).await,
                     Inventory::list(target, &backup).await?,
                 );
                 require_faultless(target, backup.name, inventory.faults(&backup)).await?;
@@ -161,7 +172,7 @@ impl Restore {
                 seeds
             }
             None => {
-                let seeds = self.build_seeds(&contents, &backup, cluster).await?;
+                let seeds = self.build_seeds(&contents, &backup, cluster, locks_names).await?;
                 if !self.is_unverified {
                     promotion::check(verifier, &contents, &backup).await?;
                 }
@@ -175,6 +186,8 @@ impl Restore {
             nonce: target.env.secret(),
             folder: self.folder_for(&backup),
             gaps: seeds.gaps,
+            locks_names,
+            suspends_tokens: seeds.access.is_some() && !assured.keep_tokens,
         };
         self.plant(from.folder.unwrap_or(cluster), from.nonce, seeds.logs).await?;
         if let Some(folder) = from.folder {
@@ -197,10 +210,11 @@ impl Restore {
                 self.require_still_chosen(&backup).await?;
             }
             cut::save(self.storage.as_ref().unwrap_or(target), cluster, &from, backup.summary()?.cut).await?;
-            from.clone().record(&self.registry, cluster).await?;
+            let recorded = from.clone().record(&self.registry, cluster).await?;
             self.require_no_other_backup(cluster, &backup).await?;
             let Some(saved) = seeds.access else { return Ok(()) };
-            Tokens::import_with_quotas(&self.registry, access::to_import(target, &backup, saved).await?).await
+            let records = access::to_import(target, &backup, saved).await?;
+            Tokens::import_with_quotas(&self.registry, records, recorded.suspends_tokens).await
         };
         let init = Init { id: cluster, copies: self.copies, shares_storage: true };
         let waiting = |what| {
@@ -239,7 +253,13 @@ impl Restore {
         }
     }
 
-    async fn build_seeds(&self, contents: &Contents, backup: &Backup, cluster: ClusterId) -> Result<Seeds> {
+    async fn build_seeds(
+        &self,
+        contents: &Contents,
+        backup: &Backup,
+        cluster: ClusterId,
+        locks_names: bool,
+    ) -> Result<Seeds> {
         match (backup.at_cut()?.access.is_some(), self.target.env.is_secure()) {
             (true, false) => Err(Error::Invalid(
                 "that backup is of a secure cluster; start the new nodes with --certs, and give this command --certs too"
@@ -248,7 +268,7 @@ impl Restore {
             (false, true) => Err(Error::Invalid(
                 "that backup is of a cluster that was not secure; start the new nodes, and run this, without --certs".into(),
             )),
-            _ => Seeds::build(&self.target, contents, backup, cluster).await,
+            _ => Seeds::build(&self.target, contents, backup, cluster, locks_names).await,
         }
     }
 

@@ -28,10 +28,12 @@ impl Seeds {
         contents: &Contents,
         backup: &Backup,
         cluster: ClusterId,
+        locks_names: bool,
     ) -> Result<Self> {
         let (news, access) = futures::try_join!(backup.read_writers(target), backup.read_access(target))?;
         // The cluster's own types assert their invariants, which an index may break though its checksum is right.
-        let built = target.env.confine(|| Self::assemble(contents, backup, cluster, news, access));
+        let built =
+            target.env.confine(|| Self::assemble(contents, backup, cluster, locks_names, news, access));
         built.unwrap_or_else(|what| {
             Err(Error::Damaged(format!("{} contradicts itself ({what})", backup.name)))
         })
@@ -41,6 +43,7 @@ impl Seeds {
         contents: &Contents,
         backup: &Backup,
         cluster: ClusterId,
+        locks_names: bool,
         news: Vec<(ContainerId, Vec<WriterEvent>)>,
         access: Option<AccessRecords>,
     ) -> Result<Self> {
@@ -55,6 +58,9 @@ impl Seeds {
             Vec::from_iter(segments.iter().map(|it| (it.segment.container, it.stream, it.segment.id)));
         let gaps = Gaps::new(&news, skipped_streams, cluster);
         let mut writers = fold(news, &placed);
+        for (_, saved) in writers.values_mut().flat_map(|it| &mut it.living) {
+            saved.is_locked |= locks_names;
+        }
         let homes = BTreeSet::from_iter(placed.iter().map(|&(container, stream, _)| (container, stream)));
         let mut containers = BTreeMap::<_, ContainerSeed>::new();
         segments

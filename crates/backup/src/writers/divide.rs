@@ -72,7 +72,8 @@ impl Division<'_> {
             | WriterFact::Enlisted(..)
             | WriterFact::Inputs(_)
             | WriterFact::BackedUp
-            | WriterFact::FirstEvent(_) => true,
+            | WriterFact::Locked
+            | WriterFact::Unlocked => true,
         }
     }
 }

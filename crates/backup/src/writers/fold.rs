@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_host::backup::{SavedWriter, SavedWriters};
-use anabranch_model::{ContainerId, SegmentId, Sequence, StreamId};
+use anabranch_model::{ContainerId, SegmentId, StreamId};
 use anabranch_wire::calls::backup::{WriterEvent, WriterFact, WriterLife};
 
 /// `segments` are those that the backup has.
@@ -16,6 +16,7 @@ pub fn fold(
     let (mut all, mut registered) = (BTreeMap::<_, SavedWriter>::new(), BTreeSet::new());
     // A generation that is over in one container is over in all, or the name would be left half forgotten.
     let mut oldest_living = BTreeMap::new();
+    let mut unlocked = BTreeSet::new();
     for (container, events) in news {
         for event in events {
             let WriterEvent::Writer(life, fact) = event else { continue };
@@ -38,7 +39,8 @@ pub fn fold(
                 WriterFact::Stored { numbers, .. } => saved.stored.extend(numbers),
                 WriterFact::Enlisted(other, anchor) => saved.enlisted.push((other, anchor)),
                 WriterFact::Inputs(inputs) if inputs.version > saved.inputs.version => saved.inputs = inputs,
-                WriterFact::FirstEvent(sample) => saved.first_events.push(sample),
+                WriterFact::Locked => saved.is_locked = true,
+                WriterFact::Unlocked => _ = unlocked.insert((container, life)),
                 WriterFact::Inputs(_) | WriterFact::BackedUp | WriterFact::EarlierForgotten => {}
             }
         }
@@ -55,19 +57,8 @@ pub fn fold(
             .retain(|(other, anchor)| registered.contains(&(*other, life)) && anchors.contains(anchor));
         saved.enlisted.sort_unstable_by_key(|&(other, anchor)| (other, std::cmp::Reverse(anchor)));
         saved.enlisted.dedup_by_key(|(other, _)| *other);
-        // A first event has no offset, so it is saved even if it lies beyond the cut.
-        saved.first_events =
-            Vec::from_iter(saved.first_events.iter().copied().filter(|it| has_used(&saved, it.sequence)));
+        saved.is_locked &= !unlocked.contains(&(container, life));
         folded.entry(container).or_default().living.push((life, saved));
     }
     folded
-}
-
-fn has_used(saved: &SavedWriter, number: Sequence) -> bool {
-    let image = saved.used.iter().map(|(used, _)| used);
-    image.clone().any(|used| number <= used.evicted_through())
-        || image
-            .flat_map(|used| used.series())
-            .chain(saved.stored.iter().copied())
-            .any(|it| it.contains(number))
 }

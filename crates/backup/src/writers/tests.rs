@@ -1,6 +1,6 @@
 use anabranch_model::{ClientId, Sequence, WriterGeneration, WriterName};
 use anabranch_wire::calls::backup::WriterFact;
-use anabranch_wire::used_numbers::{Series, UsedNumbers};
+use anabranch_wire::used_numbers::Series;
 
 use super::*;
 
@@ -61,25 +61,18 @@ fn a_name_that_one_container_has_forgotten_is_restored_in_none() {
 }
 
 #[test]
-fn a_first_event_is_not_restored_where_the_backup_has_none_of_its_writers_numbers() {
-    let sample =
-        anabranch_model::codec::decode(&anabranch_model::codec::encode(&(Sequence(9), 7u64))).unwrap();
-    let first_event_with = |other| {
-        let news = vec![registered(1), other, WriterEvent::Writer(life(1), WriterFact::FirstEvent(sample))];
+fn an_earlier_restores_lock_stays_unless_it_was_lifted_in_any_order_of_the_news() {
+    let is_locked = |facts: &[WriterFact]| {
+        let news = facts.iter().map(|it| WriterEvent::Writer(life(1), it.clone())).chain([registered(1)]);
         let container = ContainerId(0);
-        fold(vec![(container, news)], &[(container, STREAM, SegmentId(5))])[&container].living[0]
+        fold(vec![(container, news.collect())], &[(container, STREAM, SegmentId(5))])[&container].living[0]
             .1
-            .first_events
-            .first()
-            .copied()
+            .is_locked
     };
-    let used = |series: Option<Series>| {
-        let mut numbers = Box::<UsedNumbers>::default();
-        series.into_iter().for_each(|it| numbers.add(it));
-        WriterEvent::Writer(life(1), WriterFact::Used { numbers, old_numbers: Default::default() })
-    };
-    assert_eq!(first_event_with(stored(1, 5, 9)), Some(sample));
-    assert_eq!(first_event_with(used(Some(Series::one(Sequence(9))))), Some(sample));
-    assert_eq!(first_event_with(used(None)), None);
-    assert_eq!(first_event_with(stored(1, 5, 8)), None);
+    assert!(is_locked(&[WriterFact::Locked]));
+    for facts in
+        [&[][..], &[WriterFact::Locked, WriterFact::Unlocked], &[WriterFact::Unlocked, WriterFact::Locked]]
+    {
+        assert!(!is_locked(facts), "{facts:?}");
+    }
 }

@@ -14,6 +14,7 @@ use clap::{ArgGroup, Args, Subcommand};
 use serde_json::{Value, json};
 use tokio::sync::Notify;
 
+use super::restore::AssuranceArgs;
 use crate::connection::ClientArgs;
 use crate::output::{Output, note, size, time};
 use crate::progress::{run_on_cores, showing};
@@ -57,6 +58,9 @@ pub struct Settings {
     /// Where a standby serves /metrics, /readyz and /healthz. They name nothing, and need no token
     #[arg(long, value_name = "HOST:PORT")]
     metrics: Option<Address>,
+
+    #[command(flatten)]
+    assurances: AssuranceArgs,
 
     #[command(flatten)]
     client: ClientArgs,
@@ -149,6 +153,7 @@ impl Settings {
         let client = self.client.connect(env).await?;
         let target = self.target(env, Some(self.client.patience()))?;
         let mut run = Run::start(&client, &target, Kind::Single, progress).await?;
+        run.assurances = self.assurances.get();
         let saved = run.back_up().await.inspect_err(|error| {
             if run.can_go_on() && !error.is_refusal() {
                 note(format_args!(
@@ -173,7 +178,8 @@ impl Settings {
                 confirm(saved, output).ok();
             }
         };
-        let following = Following { interval: self.interval, keep_for: self.keep_for };
+        let following =
+            Following { interval: self.interval, keep_for: self.keep_for, assurances: self.assurances.get() };
         let follow =
             anabranch_backup::follow(self.await_cluster(env), &target, following, &progress, on_saved);
         let show = async {
@@ -214,6 +220,7 @@ fn describe(name: IndexName, summary: &Summary) -> Value {
         "backup": name.number, "time": name.time, "kind": name.kind.to_string(), "cluster": summary.source.to_string(),
         "streams": summary.cut.positions.len(), "groups": summary.groups, "bytes": summary.event_bytes,
         "cut": Token(summary.cut.clone()).to_string(),
+        "names_never_reused": summary.assurances.names_never_reused, "keep_tokens": summary.assurances.keep_tokens,
     })
 }
 

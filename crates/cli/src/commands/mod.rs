@@ -27,6 +27,7 @@ mod up;
 mod up_security;
 mod upgrade;
 mod write;
+mod writer;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -45,6 +46,8 @@ pub enum Command {
     Stream(stream::Settings),
     /// Writes events from stdin to a stream, one for each line, and ends once all are saved
     Write(write::Settings),
+    /// Opens and forgets named writers, and unlocks those that a restore has locked
+    Writer(writer::Settings),
     /// Prints a stream's events, one on each line
     Read(read::Settings),
     /// Prints a cut: the present end of some streams, to read from or until
@@ -67,7 +70,7 @@ pub enum Command {
     Upgrade(upgrade::Settings),
     /// Prints what is left of a stream, in a cluster that a stale registry has made read-only
     Salvage(salvage::Settings),
-    /// Creates, lists and revokes the tokens of a secure cluster's clients
+    /// Creates, lists, revokes and resumes the tokens of a secure cluster's clients
     Token(token::Settings),
     /// Shows what a secure cluster's clients hold, sets their quotas, and frees what one has left
     Client(client::Settings),
@@ -96,6 +99,7 @@ impl Command {
             Self::Init(settings) => init::run(&settings),
             Self::Stream(settings) => stream::run(&settings),
             Self::Write(settings) => write::run(&settings),
+            Self::Writer(settings) => writer::run(&settings),
             Self::Read(settings) => read::run(&settings),
             Self::Cut(settings) => cut::run(&settings),
             Self::Position(settings) => position::run(&settings),

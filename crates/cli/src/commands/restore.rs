@@ -1,6 +1,6 @@
 //! `anabranch restore`.
 
-use anabranch_backup::{Progress, Restore, Restored};
+use anabranch_backup::{Assurances, ISSUED_TOKEN_LIFETIME, Progress, Restore, Restored};
 use anabranch_model::{Error, Token};
 use anabranch_platform::Env;
 use anabranch_storage::Location;
@@ -46,6 +46,9 @@ pub struct Settings {
     unverified: bool,
 
     #[command(flatten)]
+    assurances: AssuranceArgs,
+
+    #[command(flatten)]
     copies: CopiesArg,
 
     #[command(flatten)]
@@ -53,6 +56,33 @@ pub struct Settings {
 
     #[command(flatten)]
     client: ClientArgs,
+}
+
+/// For a restore, or beforehand for the backups that it will take.
+#[derive(Args, Clone, Copy)]
+pub(super) struct AssuranceArgs {
+    /// No writer's name is forgotten and then used again. A restore then locks none, so each opens without its generation
+    // It lets writers that keep no generation go on after a restore. It is off because a reused name's replay would be
+    // skipped. Use it if no program forgets a writer, or reuses a deleted stream's name (journal/locked-after-a-restore.md).
+    #[arg(long)]
+    names_never_reused: bool,
+
+    /// A restore suspends no token. One that was revoked after the last backup then works again
+    // It lets clients in as soon as the cluster serves. It is off because it can undo a revocation. Use it for a standby,
+    // which has each revocation within seconds (journal/locked-after-a-restore.md).
+    #[arg(long)]
+    keep_tokens: bool,
+}
+
+impl AssuranceArgs {
+    pub(super) fn get(self) -> Assurances {
+        Assurances { names_never_reused: self.names_never_reused, keep_tokens: self.keep_tokens }
+    }
+
+    pub(super) fn flags(self) -> impl Iterator<Item = &'static str> {
+        let flags = [(self.names_never_reused, "--names-never-reused"), (self.keep_tokens, "--keep-tokens")];
+        flags.into_iter().filter_map(|(is_given, flag)| is_given.then_some(flag))
+    }
 }
 
 pub fn run(settings: &Settings) -> Result<()> {
@@ -69,6 +99,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             backup: settings.number,
             storage: storage.map(|it| open(&env, it, client, Some(client.patience()))).transpose()?,
             is_unverified: settings.unverified,
+            assurances: settings.assurances.get(),
             registry: settings.registry.connect(&env.with_tls(certs.clone())),
             copies: settings.copies.copies,
             client: anabranch_client::Settings {
@@ -82,7 +113,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             restored = showing(&env, &progress, restore.run()) => restored?,
             error = give_up_waiting(&env, &progress, client) => return Err(error.into()),
         };
-        confirm(restored, Output { json: client.json })
+        confirm(restored, restore.assurances, Output { json: client.json })
     })
 }
 
@@ -101,18 +132,40 @@ async fn give_up_waiting(env: &Env, progress: &Progress, client: &ClientArgs) ->
     }
 }
 
-fn confirm(Restored { cluster, from, cut, existed }: Restored, output: Output) -> Result<()> {
+fn confirm(
+    Restored { cluster, from, cut, existed, token }: Restored,
+    assured: Assurances,
+    output: Output,
+) -> Result<()> {
     let ((number, at), source, cut) = (from.backup, from.source, Token(cut));
     let mut source_cut = cut.clone();
     source_cut.0.positions.iter_mut().for_each(|it| it.cluster = Some(source));
+    let locks_names = from.locks_names && !assured.names_never_reused;
+    let (suspends_tokens, token) =
+        (from.suspends_tokens && !assured.keep_tokens, token.map(|it| it.reveal()));
     let json = json!({
         "state": if existed { "exists" } else { "restored" }, "cluster": cluster.to_string(),
         "source": source.to_string(), "backup": number, "time": at, "cut": cut.to_string(),
         "source_cut": source_cut.to_string(),
+        "names_locked": locks_names, "tokens_suspended": suspends_tokens, "token": token,
     });
     let verb = if existed { "had already been restored" } else { "has been restored" };
+    let mut locks = String::new();
+    if locks_names {
+        locks += "Its writers' names came back locked, and open only with their generations. If none was reused after the \
+                  backup, run `anabranch writer unlock --all`.\n";
+    }
+    if suspends_tokens {
+        locks += "Its tokens came back suspended. Repeat any revocation that came after the backup, and then run \
+                  `anabranch token resume --all`.\n";
+    }
+    if let Some(token) = token {
+        let hours = ISSUED_TOKEN_LIFETIME.as_secs() / 3600;
+        locks +=
+            &format!("This administrator's token lasts {hours} hours, and is not shown again: {token}\n");
+    }
     let text = format!(
-        "Cluster {cluster} {verb} from backup {number} of cluster {source}, and is serving.\n\
+        "Cluster {cluster} {verb} from backup {number} of cluster {source}, and is serving.\n{locks}\
          It has all that was acknowledged before {}. The backup ends at this cut:\n{cut}",
         time(at)
     );

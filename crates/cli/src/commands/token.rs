@@ -60,6 +60,17 @@ enum Action {
         #[arg(value_parser = id)]
         id: TokenId,
     },
+    /// Lets a token that a restore has suspended be used again
+    ///
+    /// First revoke again any token that was revoked after the backup. Resuming never undoes a revocation.
+    Resume {
+        #[arg(value_parser = id, required_unless_present = "all")]
+        id: Option<TokenId>,
+
+        /// Every suspended token
+        #[arg(long, conflicts_with = "id")]
+        all: bool,
+    },
     /// Ends every token for good, after a machine's certificates have been stolen
     ///
     /// It needs the registry and a node's --certs. Stop all hosts first, or a thief's token could make another meanwhile.
@@ -106,6 +117,14 @@ pub fn run(settings: &Settings) -> Result<()> {
             require_confirmed(&format!("token {id} is revoked"), &cluster.revoke_token(*id).await?)?;
             output.confirm(&json!({ "revoked": id.to_string() }), format!("revoked {id}"))
         }
+        Action::Resume { id: Some(id), .. } => {
+            cluster.resume_token(*id).await?;
+            output.confirm(&json!({ "resumed": id.to_string() }), format!("resumed {id}"))
+        }
+        Action::Resume { id: None, .. } => {
+            cluster.resume_all_tokens().await?;
+            output.confirm(&json!({ "resumed": "*" }), "resumed every token that is not revoked")
+        }
         Action::RevokeAll { .. } => unreachable!("it needs no client"),
     })
 }
@@ -121,12 +140,13 @@ fn revoke_all(args: &ClientArgs, registry: &RegistryArgs) -> Result<()> {
 }
 
 fn row(
-    TokenDescription { id, principal, created, expires, revoked }: &TokenDescription,
+    TokenDescription { id, principal, created, expires, revoked, suspended }: &TokenDescription,
     now: Timestamp,
 ) -> String {
     let rights = principal.grants.iter().map(|grant| format!("{} {}*", grant.right, grant.prefix));
     let state = match (revoked, *expires) {
         (true, _) => "revoked".into(),
+        (false, end) if *suspended && end.is_none_or(|end| now < end) => "suspended".into(),
         (false, None) => "good".into(),
         (false, Some(end)) => format!("{} {}", if now < end { "good until" } else { "expired" }, time(end)),
     };

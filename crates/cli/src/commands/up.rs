@@ -19,6 +19,7 @@ use clap::Args;
 use tokio::runtime::Builder;
 
 use super::own_storage;
+use super::restore::AssuranceArgs;
 use super::up_security::EarlierStarts;
 use crate::connection::DEFAULT_HOSTS;
 use crate::node::run_until_stopped;
@@ -70,6 +71,9 @@ pub struct Settings {
     #[arg(long, value_name = "LOCATION")]
     from_backup: Option<String>,
 
+    #[command(flatten)]
+    assurances: AssuranceArgs,
+
     /// End a rolling upgrade of the folder, so that the last release refuses it. A folder of 0.3.0 or earlier needs none
     #[arg(long, alias = "finalize")]
     finalise: bool,
@@ -97,7 +101,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         settings.plan()?.start_with(|launcher, certs| settings.prepare(launcher, certs, earlier))?;
     if let Some(backups) = &settings.from_backup {
         ensure!(
-            cluster.launcher.restore_command(backups).status()?.success(),
+            cluster.launcher.restore_command(backups).args(settings.assurances.flags()).status()?.success(),
             "the backup has not been restored"
         );
     }

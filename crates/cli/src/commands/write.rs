@@ -5,7 +5,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anabranch_client::{Client, Stream, Transaction, WriteCounts, Writer};
-use anabranch_model::{CommitNumber, Error, ErrorKind, Event, PartName, Sequence, StreamName, TxnId};
+use anabranch_model::{
+    CommitNumber, Error, ErrorKind, Event, GenerationInStream, PartName, Sequence, StreamName, TxnId,
+};
 use anabranch_platform::Env;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::BytesMut;
@@ -63,6 +65,10 @@ pub struct Settings {
     /// Number the events under this name, so that the command can be run again with --resume
     #[arg(long, group = "way", value_name = "NAME")]
     writer: Option<String>,
+
+    /// Write only in this use of the name, as `anabranch writer open` printed it. A name that a restore has locked needs it
+    #[arg(long, requires = "writer", conflicts_with_all = TRANSACTIONAL)]
+    generation: Option<GenerationInStream>,
 
     /// Skip what the writer has stored. It is refused unless the input begins with all that the last run sent, apart from times. Without this, used numbers are an error
     // It finishes an interrupted run without repeats. It is off because a name that is used again by mistake should be
@@ -235,7 +241,11 @@ impl Sink {
                     (true, true) => UsedNumbers::SkipUnlessChanged,
                 };
                 let first = Sequence(settings.first_sequence.unwrap_or(1));
-                return Ok(Self::Named(Import::open(&stream, name, used, first).await?.into()));
+                let writer = match settings.generation {
+                    Some(generation) => stream.resume_writer_in(name, generation).await?,
+                    None => stream.named_writer(name).await?,
+                };
+                return Ok(Self::Named(Import::open(writer, used, first).await?.into()));
             }
             _ if settings.atomic => (client.begin(settings.timeout).await?, true),
             _ => return Ok(Self::Plain(stream.writer())),

@@ -29,7 +29,7 @@ fn move_without_the_registry(desk: &Desk) -> Result<()> {
     old.run(&back_up)?;
 
     let new = desk.waiting_site(1, "storage")?;
-    new.run("anabranch restore $BACKUPS --registry $NEW_REGISTRY --long-term $NEW_STORAGE")?;
+    new.run("anabranch restore $BACKUPS --registry $NEW_REGISTRY --long-term $NEW_STORAGE --names-never-reused --keep-tokens")?;
     assert_eq!(new.payments()?, 2000);
     new.run(&write(2500))?;
     assert_eq!(new.payments()?, 2500);
@@ -85,7 +85,9 @@ fn move_after_a_stop(is_secure: bool) -> Result<()> {
     assert_eq!(old.run(checksums)?, before);
 
     let new = desk.waiting_site(1, "storage")?;
-    new.run("anabranch restore $BACKUPS --registry $NEW_REGISTRY --long-term $NEW_STORAGE")?;
+    new.run(
+        "anabranch restore $BACKUPS --registry $NEW_REGISTRY --long-term $NEW_STORAGE --names-never-reused",
+    )?;
     new.run(sign_in)?;
     assert_eq!(new.payments()?, 2000);
     assert_eq!(new.run("anabranch read committed | sort -n")?, new.run("seq 100")?);

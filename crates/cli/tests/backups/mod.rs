@@ -1,6 +1,7 @@
 //! Backups, restores and standbys, on real processes. The simulator's `restore` scenario has the storms.
 
 mod ids;
+mod locks;
 mod lost_registry;
 mod refusals;
 mod rewinds;

@@ -13,12 +13,15 @@ const ALERTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/standby-
 #[test]
 fn a_site_is_backed_up_lost_promoted_and_moved_back_as_the_document_says() -> Result<()> {
     let blocks = DOCUMENT.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
-    let [back_up, restore, follow, promote, move_clients, go_back] = Vec::from_iter(blocks)[..] else {
+    let [back_up, restore, resume, unlock, follow, promote, move_clients, go_back] =
+        Vec::from_iter(blocks)[..]
+    else {
         panic!("the document has other commands than this test runs")
     };
     let (desk, port) = (Desk::new(true)?, Port::reserve()?);
     let old = desk.first_site()?;
     old.run("anabranch token create ops --admin '*' > token; mv token ops.token; anabranch client quota --for ops streams=777")?;
+    let stolen = old.run("anabranch token create thief --read '*' --json | tee stolen | jq -r .id")?;
     old.run("anabranch stream delete payments; anabranch stream create payments --segments 3")?;
     let write = |last: u32| {
         format!("seq {last} > outbox; anabranch write payments --writer till-7 --resume < outbox")
@@ -26,7 +29,7 @@ fn a_site_is_backed_up_lost_promoted_and_moved_back_as_the_document_says() -> Re
     old.run(&write(1000))?;
     assert!(old.run(back_up)?.contains("is whole"));
     let rehearsal = desk.waiting_site(1, "rehearsal")?;
-    rehearsal.run(restore)?;
+    rehearsal.run(&format!("{} --keep-tokens", restore.trim_end()))?;
     assert_eq!(rehearsal.payments()?, 1000);
     assert!(rehearsal.run("anabranch client show ops")?.contains("777"));
     drop(rehearsal);
@@ -40,10 +43,20 @@ fn a_site_is_backed_up_lost_promoted_and_moved_back_as_the_document_says() -> Re
     assert!(Command::new("promtool").args(["check", "rules", ALERTS]).output()?.status.success());
     standby.kill()?;
     old.run(&write(3000))?;
+    old.run(&format!("anabranch token revoke {stolen}"))?;
     let late = old.run("anabranch cut payments")?;
 
     let new = desk.waiting_site(4, "standby")?;
-    let cut = new.run(promote)?.lines().last().unwrap().to_owned();
+    let said = new.run(promote)?;
+    let (cut, issued) =
+        (said.lines().last().unwrap(), said.split_whitespace().find(|it| it.starts_with("anb_")));
+    let with_token = |token: &str| format!("unset ANABRANCH_TOKEN_FILE; export ANABRANCH_TOKEN={token};");
+    new.refuses("anabranch read payments", "anabranch token resume");
+    let listed = new.run(&format!("{} REVOKED_ID={stolen}\n{resume}", with_token(issued.unwrap())))?;
+    assert_eq!(listed.lines().filter(|it| it.ends_with("suspended")).count(), 2, "{listed}");
+    new.refuses(&format!("{} anabranch read payments", with_token("$(jq -r .token stolen)")), "revoked");
+    new.refuses(&write(3000), "anabranch writer unlock");
+    new.run(unlock)?;
     assert_eq!(new.payments()?, 2000);
     assert_eq!(new.run(&format!("anabranch read payments --from {early} | wc -l"))?, "1000");
     new.refuses(&format!("anabranch read payments --from {late}"), "beyond the backup");

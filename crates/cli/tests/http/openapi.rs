@@ -104,7 +104,7 @@ fn validate(pointer: &str, content_type: &str, text: &str) {
 }
 
 /// One request for each operation, in an order in which they succeed once the true generation is put in.
-pub const TOUR: [(&str, &str); 15] = [
+pub const TOUR: [(&str, &str); 17] = [
     ("POST", r#"{"name": "s", "segments": 2, "settings": {"retain_bytes": 1000000000}}"#),
     ("POST /s/writer?writer=w", ""),
     ("POST /s/events?key_base64=%2Fw%3D%3D&writer=w&generation=0-0&sequence=1", "text"),
@@ -124,7 +124,9 @@ pub const TOUR: [(&str, &str); 15] = [
     ("PUT /s/settings", "{}"),
     ("PUT /s/compaction", r#"{"keep_tombstones_s": 60}"#),
     ("DELETE /s/compaction", ""),
-    ("DELETE /s/writer?writer=w&generation=0-0", ""),
+    ("POST /s/writer?writer=w&generation=0-0", ""),
+    ("POST /s/writer/unlock?writer=w", ""),
+    ("DELETE /s/writer?writer=w&generation=0-0&force=false", ""),
     ("DELETE /s", ""),
 ];
 
@@ -155,7 +157,7 @@ fn the_server_does_all_that_the_document_describes_and_says_only_what_it_allows(
             validate(&format!("{operation}/requestBody"), content_type, body);
         }
         called.insert(operation);
-        generation.extend(answer["generation"].as_str());
+        generation = answer["generation"].as_str().map_or(generation, String::from);
         if let Some(cut) = answer["cut"].as_str() {
             let follow = format!("GET /s/follow?until={cut}");
             assert!(api.call(&follow, "").text.ends_with("\"done\":true}\n"));

@@ -9,11 +9,12 @@ use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
     Append, Chained, ChangeWriter, CheckLeader, FindCommit, FindOldNumbers, FindTime, GetChainEnd,
     GetFinalMarks, GetKafkaAddress, GetMarks, GetRoutes, GetSeals, GetTicket, IdentifySegment, ListSegments,
-    Pull, Sequenced, ShadowRange, Source, Subscribe, WatchRoutes, Write, WriteAtOnce, WriterChange,
+    MeantUse, Pull, Sequenced, ShadowRange, Source, Subscribe, UnlockWriters, WatchRoutes, Write,
+    WriteAtOnce, WriterChange, WriterNames,
 };
 use anabranch_wire::calls::releases::{CountClients, GetReleases};
 use anabranch_wire::calls::tokens::{
-    CreateToken, ExchangeRevocations, GetQuotas, ListTokens, RevokeToken, SetQuotas, TellHosts,
+    CreateToken, ExchangeRevocations, GetQuotas, ListTokens, ResumeTokens, RevokeToken, SetQuotas, TellHosts,
 };
 
 use self::Holder::*;
@@ -95,8 +96,16 @@ impl Scene {
 
     /// In an order in which each can be carried out.
     pub fn cases(&self) -> Vec<Case> {
-        [self.events(), self.transactions(), self.groups(), self.cluster(), self.backups(), self.streams()]
-            .concat()
+        [
+            self.events(),
+            self.locks(),
+            self.transactions(),
+            self.groups(),
+            self.cluster(),
+            self.backups(),
+            self.streams(),
+        ]
+        .concat()
     }
 
     pub fn write(&self, source: Source) -> Request {
@@ -123,6 +132,26 @@ impl Scene {
             oldest_stamp,
             newest_stamp,
         })
+    }
+
+    fn locks(&self) -> Vec<Case> {
+        let (Segment { id, container, .. }, name) = (self.segment, WriterName::of("till"));
+        let unlock = |names| Request::of(UnlockWriters { no_relay: false, container, segment: id, names });
+        vec![
+            (
+                Request::of(GetMarks {
+                    no_relay: false,
+                    container,
+                    name,
+                    segments: vec![id],
+                    meant: MeantUse::Current,
+                }),
+                WRITERS,
+            ),
+            (unlock(WriterNames::Own(name)), WRITERS),
+            (unlock(WriterNames::Stored(name)), ADMINS),
+            (unlock(WriterNames::All), ADMINS),
+        ]
     }
 
     fn events(&self) -> Vec<Case> {
@@ -178,7 +207,6 @@ impl Scene {
             ),
             (subscribe(false), READERS),
             (subscribe(true), READERS),
-            (Request::of(GetMarks { no_relay: false, container, name, segments: vec![id] }), WRITERS),
             (Request::of(GetSeals { no_relay: false, container, segments: vec![id] }), WRITERS),
             (
                 Request::of(GetFinalMarks {
@@ -199,6 +227,7 @@ impl Scene {
                     name,
                     change,
                     begins_use: false,
+                    force: false,
                 }),
                 WRITERS,
             ),
@@ -373,6 +402,7 @@ impl Scene {
                 &[Root],
             ),
             (Request::of(SetQuotas { table: QuotaTable::default(), replaces: None, nonce: 1 }), &[Root]),
+            (Request::of(ResumeTokens { id: None }), &[Root]),
             (Request::of(RevokeToken { id: hash.id() }), &[Root]),
             (Request::of(ExchangeRevocations::default()), &[]),
             (Request::of(TellHosts::default()), &[]),

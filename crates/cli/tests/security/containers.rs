@@ -194,8 +194,15 @@ fn a_call_that_would_keep_a_host_busy_is_refused_and_an_honest_client_sends_none
     with_scene("1h", async |scene| {
         let (token, Segment { id, container, .. }) = (scene.token("hostile").await?, scene.segment);
         let (host, name) = (scene.relay_for(&token), WriterName::of("till"));
-        let marks =
-            |count| host.call(&GetMarks { no_relay: false, container, name, segments: vec![id; count] });
+        let marks = |count| {
+            host.call(&GetMarks {
+                no_relay: false,
+                container,
+                name,
+                segments: vec![id; count],
+                meant: Default::default(),
+            })
+        };
         assert!(matches!(marks(2 << 20).await, Err(Error::TooLarge { .. })));
         assert!(matches!(marks(MAX_CALL_ITEMS + 1).await, Err(Error::Invalid(_))));
         let now = scene.rig.env.wall_clock();

@@ -15,6 +15,7 @@ mod send_windows;
 mod sender;
 mod stored;
 mod term;
+mod unlock;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -34,6 +35,7 @@ pub use send_windows::{Probing, SendLimit, SendWindows};
 pub use sender::AppendSender;
 pub use stored::{Number, Stored};
 pub use term::Bid;
+pub use unlock::unlock;
 
 /// Given a container and how long it has been waited for, gives another to write to if it is late.
 pub type FindHolder<'a> = &'a mut dyn FnMut(ContainerId, Duration) -> Option<ContainerId>;

@@ -19,9 +19,9 @@ use anabranch_model::{
 };
 use anabranch_wire::calls::control::{GetSegments, History};
 use anabranch_wire::calls::events::{
-    ChangeWriter, GetMarks, MAX_CALL_ITEMS, Mark, Registration, WriterChange,
+    ChangeWriter, GetMarks, MAX_CALL_ITEMS, Mark, MeantUse, Registration, WriterChange,
 };
-use anabranch_wire::input_digest::{EventSample, InputDigest, RecordedInputs};
+use anabranch_wire::input_digest::{InputDigest, RecordedInputs};
 use anabranch_wire::used_numbers::Series;
 use futures::future::{join, join_all, try_join_all};
 use parking_lot::Mutex;
@@ -50,8 +50,6 @@ pub struct Named {
     /// Each has given its [anchor](Registration::anchor).
     registered: Mutex<BTreeMap<ContainerId, Arc<OnceCell<SegmentId>>>>,
     pub(super) enlisted: Enlisted,
-    /// As [`Registration::inherited`].
-    inherited: Mutex<BTreeMap<Sequence, EventSample>>,
 }
 
 impl Name {
@@ -64,10 +62,11 @@ impl Name {
     /// Joins the current generation, or begins one. That stores no event, so the outcome is never in doubt.
     pub async fn open(self) -> Result<Named> {
         let generation = self.query(|| async {
-            let mut found = self.registration(self.primary).await?;
+            let mut found = self.registration_for(self.primary, MeantUse::Current).await?;
             if found.generation.is_none() {
                 let (generation, seen) = (found.next_generation(), found.revision);
-                found = self.send(self.primary, WriterChange::Register { generation, seen }, true).await?;
+                let register = self.request(self.primary, WriterChange::Register { generation, seen });
+                found = self.send(ChangeWriter { begins_use: true, ..register }).await?;
             }
             found.generation.ok_or_else(raced)
         });
@@ -77,8 +76,8 @@ impl Name {
 
     /// Joins a generation without asking. Getting its marks fails if it is over.
     pub fn resume(self, generation: WriterGeneration) -> Named {
-        let (registered, enlisted, inherited) = Default::default();
-        Named { name: self, generation, registered, enlisted, inherited }
+        let (registered, enlisted) = Default::default();
+        Named { name: self, generation, registered, enlisted }
     }
 
     /// Why `given` is refused, unless it is the current generation. Asking changes nothing.
@@ -89,9 +88,10 @@ impl Name {
 
     /// Forgets every generation so far, or none later than `through`.
     #[anabranch_platform::boxed]
-    pub async fn forget(&self, through: Option<GenerationInStream>) -> Result<()> {
+    pub async fn forget(&self, through: Option<GenerationInStream>, force: bool) -> Result<()> {
+        let meant = if force { MeantUse::None } else { MeantUse::Current };
         let before = match through {
-            None => self.query(|| self.registration(self.primary)).await?.next_generation(),
+            None => self.query(|| self.registration_for(self.primary, meant)).await?.next_generation(),
             Some(given @ GenerationInStream(stream, generation)) => match self.refusal_of(given).await? {
                 Error::WriterForgotten if stream == self.map_cache.stream => generation.next(),
                 // A deleted stream's writers were forgotten with it.
@@ -100,21 +100,17 @@ impl Name {
             },
         };
         let forget_at = |place: Place| {
-            let hosts = self.hosts();
+            // Only the primary's lock counts.
+            let (hosts, force) = (self.hosts(), force || place != self.primary);
             retry(hosts.retries(Some(place.0)), hosts.settings.call_deadline, move || {
-                self.change(place, WriterChange::Forget { before })
+                self.send(ChangeWriter { force, ..self.request(place, WriterChange::Forget { before }) })
             })
         };
         forget_at(self.primary).await?;
         // It is asked only now, so that it has every container that the writer can have registered with.
-        let request = GetSegments { stream: self.map_cache.stream, through: Epoch(u64::MAX) };
         let elsewhere = async {
-            let mut containers = by_container(self.hosts().query(&request).await?.segments);
-            containers.remove(&self.primary.0);
-            try_join_all(
-                containers.iter().map(|(&container, segments)| forget_at((container, segments[0].id))),
-            )
-            .await
+            let places = all_places(&self.map_cache).await?.into_iter();
+            try_join_all(places.filter(|it| it.0 != self.primary.0).map(forget_at)).await
         };
         elsewhere.await.map(drop).map_err(|error| {
             Error::Interrupted(format!(
@@ -129,8 +125,12 @@ impl Name {
         (current == Some(generation)).then_some(()).ok_or(Error::WriterForgotten)
     }
 
-    async fn registration(&self, (container, segment): (ContainerId, SegmentId)) -> Result<Registration> {
-        Ok(self.marks(container, vec![segment]).await?.0)
+    async fn registration(&self, place: Place) -> Result<Registration> {
+        self.registration_for(place, MeantUse::None).await
+    }
+
+    async fn registration_for(&self, (container, segment): Place, meant: MeantUse) -> Result<Registration> {
+        Ok(self.marks(container, vec![segment], meant).await?.0)
     }
 
     #[anabranch_platform::boxed]
@@ -138,29 +138,35 @@ impl Name {
         &self,
         container: ContainerId,
         segments: Vec<SegmentId>,
+        meant: MeantUse,
     ) -> Result<(Registration, Vec<Mark>)> {
         let route = self.hosts().route(Need::Relay(container))?;
-        let request = GetMarks { no_relay: route.direct, container, name: self.name, segments };
+        let request = GetMarks { no_relay: route.direct, container, name: self.name, segments, meant };
         self.hosts().await_reply(&route, Wait::Suspicious, route.peer.call(&request)).await
     }
 
     #[anabranch_platform::boxed]
     pub(super) async fn change(&self, place: Place, change: WriterChange) -> Result<Registration> {
-        self.send(place, change, false).await
+        self.send(self.request(place, change)).await
     }
 
-    async fn send(&self, place: Place, change: WriterChange, begins_use: bool) -> Result<Registration> {
-        let ((container, segment), client) = (place, ClientId::default());
-        let route = self.hosts().route(Need::Relay(container))?;
-        let request = ChangeWriter {
-            no_relay: route.direct,
+    fn request(&self, (container, segment): Place, change: WriterChange) -> ChangeWriter {
+        let (client, name) = (ClientId::default(), self.name);
+        ChangeWriter {
+            no_relay: false,
             container,
             segment,
             client,
-            name: self.name,
+            name,
             change,
-            begins_use,
-        };
+            begins_use: false,
+            force: false,
+        }
+    }
+
+    async fn send(&self, request: ChangeWriter) -> Result<Registration> {
+        let route = self.hosts().route(Need::Relay(request.container))?;
+        let request = ChangeWriter { no_relay: route.direct, ..request };
         self.hosts().await_reply(&route, Wait::Suspicious, route.peer.call(&request)).await
     }
 
@@ -186,12 +192,6 @@ impl Named {
 
     pub(super) fn note_registered(&self, container: ContainerId, found: &Registration) {
         _ = self.registered.lock().entry(container).or_default().set(found.anchor);
-        self.inherited.lock().extend(found.inherited.iter().map(|it| (it.sequence, *it)));
-    }
-
-    /// Some events of the generation, if it came from a backup. They are known once its marks are.
-    pub fn inherited(&self) -> BTreeMap<Sequence, EventSample> {
-        self.inherited.lock().clone()
     }
 
     /// Tries once, and gives the anchor. The error is for an append that was waiting, so it never says that the outcome is unknown.
@@ -298,7 +298,8 @@ impl Named {
         segments: &[Segment],
         current: &Layout,
     ) -> Result<(Option<(ContainerId, Registration)>, bool)> {
-        let (found, marks) = self.name.marks(container, segments.iter().map(|it| it.id).collect()).await?;
+        let ids = segments.iter().map(|it| it.id).collect();
+        let (found, marks) = self.name.marks(container, ids, MeantUse::Generation(self.generation)).await?;
         let is_settled = |(&segment, mark): (_, &Mark)| mark.sealed || current.has(segment);
         if marks.len() != segments.len() || !segments.iter().zip(&marks).all(is_settled) {
             return Err(Error::Unavailable("a writer's marks are not final yet".into()));
@@ -310,6 +311,13 @@ impl Named {
         self.note_registered(container, &found);
         Ok((Some((container, found)), has_sealed))
     }
+}
+
+/// One in each container that the stream has ever had a segment in.
+pub(super) async fn all_places(map_cache: &SegmentMapCache) -> Result<Vec<Place>> {
+    let request = GetSegments { stream: map_cache.stream, through: Epoch(u64::MAX) };
+    let containers = by_container(map_cache.hosts.query(&request).await?.segments);
+    Ok(containers.into_iter().map(|(container, segments)| (container, segments[0].id)).collect())
 }
 
 fn raced() -> Error {

@@ -1,11 +1,10 @@
 //! Writers whose events are numbered by the caller, so that they can be written again after a restart.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anabranch_model::{Error, Event, Result, Sequence, WriterGeneration, WriterId};
-use anabranch_wire::input_digest::{EventSample, InputDigest};
+use anabranch_wire::input_digest::InputDigest;
 
 use super::queue::Fates;
 use super::writers::Writers;
@@ -29,8 +28,6 @@ pub struct NamedWriter {
     recorded: Sequence,
     /// That of the name's recorded inputs, when it last recorded one.
     inputs_version: u64,
-    /// Events that a backup has of this generation. It is an error once this writer has contradicted one.
-    inherited: Result<BTreeMap<Sequence, EventSample>>,
 }
 
 /// How many of a named writer's events are known to have been stored by it, and how many to have been skipped.
@@ -52,8 +49,7 @@ impl NamedWriter {
         let (named, highest_stored) = (Arc::new(named), layout.named.highest);
         let outlet = Outlet::new(map_cache, &beside.buffer, Some(named.clone()), layout);
         let writer = Writer::with_id(outlet, id);
-        let inherited = Ok(named.inherited());
-        Ok(Self { writer, named, inherited, highest_stored, recorded: Sequence(0), inputs_version: 0 })
+        Ok(Self { writer, named, highest_stored, recorded: Sequence(0), inputs_version: 0 })
     }
 
     /// For a gateway, which keeps writers open between requests: fails if the name has been forgotten since. In a stream
@@ -133,22 +129,8 @@ impl NamedWriter {
             return Err(Error::Invalid(format!("sequence number {sequence} must be higher than {last}")));
         }
         let event = self.writer.outlet.map_cache.place(&event)?.unwrap_or(event);
-        self.require_same_use(sequence, &event)?;
         self.writer.outlet.append_sender.wait_for(|writers| writers.has_room_in_window().then_some(())).await;
         self.writer.accept(sequence, event).await
-    }
-
-    /// A restore brings back a use of the name that may have been forgotten since. A later use would be skipped as its replay.
-    fn require_same_use(&mut self, sequence: Sequence, event: &Event) -> Result<()> {
-        let differs = |it: &EventSample| *it != EventSample::of(sequence, event);
-        if self.inherited.iter().filter_map(|all| all.get(&sequence)).any(differs) {
-            self.inherited = Err(Error::Invalid(format!(
-                "the backup from which this cluster was restored has another event under this writer's number {sequence}, \
-                 so it has an earlier use of the name. Finish replaying that use, forget the writer, and then \
-                 write all the later use's events again"
-            )));
-        }
-        self.inherited.as_ref().map(drop).map_err(Error::clone)
     }
 
     /// As [`Writer::flush`]. It then has the store record how far this writer has flushed.

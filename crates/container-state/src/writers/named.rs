@@ -7,7 +7,7 @@
 //! An entry's marks are those of its latest [`Term`]. What earlier terms have stored is in its used numbers, or
 //! among its old ones.
 
-mod first_events;
+mod locks;
 mod restores;
 mod saved;
 
@@ -17,12 +17,14 @@ use anabranch_model::{
     ClientId, ContainerId, Error, KeyRange, Offset, OpeningId, Result, SegmentId, Sequence, StreamId,
     WriterGeneration, WriterName, WritersRevision,
 };
-use anabranch_wire::calls::events::{Counter, MAX_CALL_ITEMS, Registration, Sequenced, Term, WriterChange};
-use anabranch_wire::input_digest::{EventSample, RecordedInputs};
+use anabranch_wire::calls::events::{
+    Counter, MAX_CALL_ITEMS, MeantUse, Registration, Sequenced, Term, WriterChange,
+};
+use anabranch_wire::input_digest::RecordedInputs;
 use anabranch_wire::used_numbers::{Series, UsedNumbers, WINDOW_EVENTS};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use self::first_events::FirstEvents;
+use self::locks::Locks;
 use self::restores::Restores;
 pub use self::saved::{SavedWriter, SavedWriters};
 use super::by_stream::ByStream;
@@ -58,8 +60,8 @@ pub struct NamedWriters {
     all_forgotten_at: WritersRevision,
     /// Apart from the writers, since few names have any.
     inputs: BTreeMap<Key, RecordedInputs>,
-    first_events: BTreeMap<Key, FirstEvents>,
     restores: Restores,
+    locks: Locks,
     /// All the writers are from after so many changes of security.
     security_changes: u32,
     /// The names that have enough old numbers for a page.
@@ -115,10 +117,6 @@ impl NamedWriters {
             counter: None,
             inputs: self.inputs.get(&key).cloned().unwrap_or_default(),
             gaps: self.restores.gaps_of(key),
-            inherited: writer
-                .filter(|it| self.restores.is_inherited(it.generation))
-                .and_then(|_| self.first_events.get(&key))
-                .map_or(Vec::new(), |it| it.inherited.clone()),
         }
     }
 
@@ -126,12 +124,42 @@ impl NamedWriters {
         WriterGeneration(self.revision.0)
     }
 
-    pub fn lacking_first_events(&self, key: Key) -> usize {
-        self.first_events.get(&key).unwrap_or(&FirstEvents::default()).lacking()
+    pub fn locks(&self) -> &Locks {
+        &self.locks
     }
 
-    pub(crate) fn note_first_event(&mut self, key: Key, sample: EventSample) {
-        self.first_events.entry(key).or_default().own.push(sample);
+    /// Refuses a caller that leaves it open which use of a locked name it means. Tells whether this is the first opening
+    /// since the restore, which must be recorded.
+    pub fn validate_opening(&self, key: Key, meant: MeantUse) -> Result<bool> {
+        match meant {
+            MeantUse::Current => self.locks.require_unlocked(key).map(|()| false),
+            MeantUse::Generation(given) => {
+                Ok(self.locks.is_unopened(key) && self.current(key, given).is_ok())
+            }
+            MeantUse::None => Ok(false),
+        }
+    }
+
+    pub(crate) fn note_opened(&mut self, key: Key) {
+        self.locks.note_opened(key);
+    }
+
+    /// Refuses to forget a use that may not have been replayed since the restore.
+    pub fn require_replay_begun(&self, key: Key, change: WriterChange) -> Result<()> {
+        match change {
+            WriterChange::Forget { before } if self.is_before(key, before) && self.locks.is_unopened(key) => {
+                Err(Error::WriterLocked)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn is_before(&self, key: Key, generation: WriterGeneration) -> bool {
+        self.writers.get(&key).is_some_and(|writer| writer.generation < generation)
+    }
+
+    pub(crate) fn unlock(&mut self, stream: StreamId, name: Option<WriterName>) {
+        Vec::from_iter(self.locks.among(stream, name)).into_iter().for_each(|key| self.locks.unlock(key));
     }
 
     pub fn term(&self, key: Key) -> Term {
@@ -333,8 +361,7 @@ impl NamedWriters {
             WriterChange::Forget { before } => {
                 self.revision = self.revision.next();
                 self.forgotten_at.insert((client, key.1.0[0]), self.revision);
-                let is_meant = self.writers.get(&key).is_some_and(|writer| writer.generation < before);
-                is_meant.then(|| self.writers.remove(&key)).flatten()
+                self.is_before(key, before).then(|| self.writers.remove(&key)).flatten()
             }
         };
         dropped.inspect(|writer| self.release(key, writer));
@@ -344,7 +371,7 @@ impl NamedWriters {
         self.held.change(writer.client, writer.marks.weight(), 0);
         self.surplus.change(writer.client, writer.surplus(), 0);
         self.inputs.remove(&key);
-        self.first_events.remove(&key);
+        self.locks.unlock(key);
         self.due.remove(&key);
         self.pages.remove(key, &writer.old);
     }

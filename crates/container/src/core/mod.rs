@@ -374,11 +374,6 @@ impl Core {
             self.throttle.spend(class, events.len());
             let before_bytes = flying_bytes(&self.machine);
             let lsn = self.machine.propose_or_halt(record, &events, SpaceClass::Data);
-            if let Some(records) = self.state().first_events(&append, &events) {
-                for record in records {
-                    self.propose(record, SpaceClass::Data);
-                }
-            }
             if class == Class::Writers {
                 self.window.note_writers(lsn, flying_bytes(&self.machine).saturating_sub(before_bytes));
                 self.writers_share.on_writer_stored(stored_bytes);

@@ -75,6 +75,7 @@ pub fn routes(env: &Env, host: Address, registry: &Registry) -> Router {
         .route("/v1/streams/{stream}/batch", post(append::batch))
         .route("/v1/streams/{stream}/follow", get(read::follow))
         .route("/v1/streams/{stream}/writer", post(writers::open).delete(writers::forget))
+        .route("/v1/streams/{stream}/writer/unlock", post(writers::unlock))
         .route("/v1/groups", get(groups::list))
         .route("/v1/groups/{group}", get(groups::describe).delete(groups::delete))
         .route("/v1/groups/{group}/state", get(groups::state))

@@ -45,19 +45,24 @@ impl Tokens {
     }
 
     /// Waits for the registry for as long as it takes. It does nothing once that has a cluster.
-    pub async fn import_with_quotas(registry: &Registry, records: AccessRecords) -> Result<()> {
+    pub async fn import_with_quotas(
+        registry: &Registry,
+        records: AccessRecords,
+        suspends: bool,
+    ) -> Result<()> {
         if registry.find_cluster().await?.is_some() {
             return Ok(());
         }
-        let imports = stream::iter(records).map(|(key, value)| import(registry, key, value));
+        let imports = stream::iter(records).map(|(key, value)| import(registry, key, value, suspends));
         imports.buffer_unordered(CONCURRENT_IMPORTS).try_collect().await
     }
 }
 
-async fn import(registry: &Registry, key: String, value: Bytes) -> Result<()> {
+async fn import(registry: &Registry, key: String, value: Bytes, suspends: bool) -> Result<()> {
     match (key.strip_prefix(TokenRecord::FOLDER), key.strip_prefix(QuotaRecord::FOLDER)) {
         (Some(_), _) => {
-            let token: TokenRecord = migration::decode(&value)?;
+            let mut token: TokenRecord = migration::decode(&value)?;
+            token.description.suspended |= suspends;
             match token.belongs_at(&key[TokenRecord::FOLDER.len()..]) {
                 true => registry.put(&token.hash.id(), &token).await,
                 false => Ok(()),

@@ -15,7 +15,7 @@ use crate::registry::path;
 use crate::{Revision, Versioned, migration};
 
 impl Tokens {
-    /// Changes with every new token, revocation or change of quotas, even if this node has not heard of that yet.
+    /// Changes with every new token, revocation, resumption or change of quotas, even if this node has not heard of that yet.
     pub async fn confirmed_digest(&self) -> Result<Checksum> {
         let (registry, heard) = (&self.0.known.registry, self.0.known.revision.lock().unwrap_or_default());
         let (unheard, quotas) = futures::try_join!(
@@ -41,8 +41,8 @@ impl Tokens {
         let mut access = KnownAccess { digest, tokens: Vec::new(), quotas: None };
         for (&id, token) in issued.borrow().iter() {
             let (principal, created, expires) = ((*token.principal).clone(), token.created, token.expires);
-            let description =
-                TokenDescription { id, principal, created, expires, revoked: gossip.is_revoked(id) };
+            let (revoked, suspended) = (gossip.is_revoked(id), token.is_suspended);
+            let description = TokenDescription { id, principal, created, expires, revoked, suspended };
             let record = migration::encode(env.level(), &TokenRecord { hash: token.hash, description })?;
             access.tokens.push((path::<TokenRecord>(&id), record.into()));
         }
@@ -54,13 +54,13 @@ impl Tokens {
     }
 
     fn digest_with(&self, revisions: [Option<Revision>; 2]) -> Checksum {
-        let ids = Vec::from_iter(self.0.known.issued.borrow().keys().copied());
-        let tokens = Vec::from_iter(ids.into_iter().map(|id| (id, self.gossip().is_revoked(id))));
+        let ids = Vec::from_iter(self.0.known.issued.borrow().iter().map(|(id, it)| (*id, it.is_suspended)));
+        let tokens = Vec::from_iter(ids.into_iter().map(|it| (it, self.gossip().is_revoked(it.0))));
         Checksum::of(&codec::encode(&(tokens, revisions)))
     }
 }
 
-/// Several hosts' copies together. A revocation wins, and so do the latest quotas.
+/// Several hosts' copies together. A revocation wins, then a resumption, and so do the latest quotas.
 #[derive(Default)]
 pub struct MergedAccess {
     pub digests: Vec<Checksum>,
@@ -70,11 +70,13 @@ pub struct MergedAccess {
 
 impl MergedAccess {
     pub fn add(&mut self, KnownAccess { digest, tokens, quotas }: KnownAccess) -> Result<()> {
+        let stage = |record: &Bytes| {
+            migration::decode::<TokenRecord>(record)
+                .map(|it| (it.description.revoked, !it.description.suspended))
+        };
         for (key, record) in tokens {
-            let is_news = |merged| merged != &record;
-            match self.tokens.get(&key).map(is_news) {
-                Some(false) => {}
-                Some(true) if !migration::decode::<TokenRecord>(&record)?.description.revoked => {}
+            match self.tokens.get(&key) {
+                Some(merged) if *merged == record || stage(merged)? >= stage(&record)? => {}
                 _ => drop(self.tokens.insert(key, record)),
             }
         }

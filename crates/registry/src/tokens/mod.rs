@@ -7,6 +7,7 @@ mod export;
 mod gossip;
 mod known_access;
 mod room;
+mod suspension;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -71,6 +72,7 @@ struct IssuedToken {
     principal: Arc<Principal>,
     created: Timestamp,
     expires: Option<Timestamp>,
+    is_suspended: bool,
     bytes: usize,
 }
 
@@ -125,6 +127,7 @@ impl Tokens {
 
     pub async fn authenticate(&self, token: &Secret) -> Result<Arc<Principal>> {
         self.identify(token).await?;
+        self.0.known.check_suspension(token.hash().id()).await;
         self.principal(token.hash().id()).ok_or_else(|| Error::Denied(BAD_TOKEN.into()))
     }
 
@@ -132,18 +135,19 @@ impl Tokens {
     pub async fn identify(&self, token: &Secret) -> Result<Arc<Principal>> {
         let (hash, known) = (token.hash(), &self.0.known);
         if !known.issued.borrow().contains_key(&hash.id()) {
-            known.look_up(hash.id()).await?;
+            known.look_up(hash.id(), |_| true).await?;
         }
         let issued = known.issued.borrow();
         let genuine = issued.get(&hash.id()).filter(|genuine| genuine.hash == hash);
         genuine.map(|it| it.principal.clone()).ok_or_else(|| Error::Denied(BAD_TOKEN.into()))
     }
 
-    /// `None` if the token is revoked, has expired, or has not been heard of here. No two tokens have the same id.
+    /// `None` if the token is revoked or suspended, has expired, or has not been heard of here. No two tokens have the same id.
     pub fn principal(&self, id: TokenId) -> Option<Arc<Principal>> {
         let Known { env, issued, .. } = &*self.0.known;
-        let is_in_date = |token: &&IssuedToken| token.expires.is_none_or(|end| env.wall_clock() < end);
-        let principal = issued.borrow().get(&id).filter(is_in_date).map(|token| token.principal.clone());
+        let is_good =
+            |it: &&IssuedToken| !it.is_suspended && it.expires.is_none_or(|end| env.wall_clock() < end);
+        let principal = issued.borrow().get(&id).filter(is_good).map(|token| token.principal.clone());
         principal.filter(|_| !self.gossip().is_revoked(id))
     }
 
@@ -170,7 +174,8 @@ impl Tokens {
         room::make_room(&self.0.known, room::bytes_of(&principal)).await?;
         let created = env.wall_clock();
         let expires = lifetime.map(|lifetime| created + lifetime);
-        let description = TokenDescription { id: hash.id(), principal, created, expires, revoked: false };
+        let description =
+            TokenDescription { id: hash.id(), principal, created, expires, revoked: false, suspended: false };
         match registry.swap(&hash.id(), None, &TokenRecord { hash, description }).await? {
             Swap::Conflict(Some(found)) if found.value.hash != hash => {
                 Err(Error::Invalid("another token has the same id; create a new one".into()))
@@ -203,11 +208,22 @@ impl Tokens {
 }
 
 async fn record_revocation(registry: &Registry, id: TokenId) -> Result<()> {
+    update(registry, id, |token| token.revoked = true).await.map(drop)
+}
+
+/// Gives the token once the registry has it with the `change`.
+async fn update(
+    registry: &Registry,
+    id: TokenId,
+    change: fn(&mut TokenDescription),
+) -> Result<TokenDescription> {
     loop {
         let found = registry.get::<TokenRecord>(&id).await?;
         let mut found = found.ok_or_else(|| Error::NotFound(format!("token {id}")))?;
-        if std::mem::replace(&mut found.value.description.revoked, true) {
-            return Ok(());
+        let before = found.value.description.clone();
+        change(&mut found.value.description);
+        if found.value.description == before {
+            return Ok(before);
         }
         registry.swap(&id, Some(found.revision), &found.value).await?;
     }
@@ -263,8 +279,8 @@ impl Known {
         });
     }
 
-    /// Returns once the token is known here, or the registry has said that there is none.
-    async fn look_up(&self, id: TokenId) -> Result<()> {
+    /// Returns once the token is known here as `is_wanted`, or the registry has answered.
+    async fn look_up(&self, id: TokenId, is_wanted: fn(&IssuedToken) -> bool) -> Result<()> {
         let ask = async {
             let Some(turn) = self.take_turn() else {
                 self.env.count("token_lookup_over_limit");
@@ -283,7 +299,7 @@ impl Known {
         let mut issued = self.issued.subscribe();
         tokio::select! {
             biased;
-            _ = issued.wait_for(|issued| issued.contains_key(&id)) => Ok(()),
+            _ = issued.wait_for(|issued| issued.get(&id).is_some_and(is_wanted)) => Ok(()),
             asked = ask => asked,
         }
     }
@@ -300,19 +316,22 @@ impl Known {
         let records = records.into_iter().filter(|(key, record)| record.belongs_at(key));
         let records = Vec::from_iter(records.map(|(_, record)| record));
         self.gossip.note_revoked(records.iter().filter(|it| it.description.revoked).map(|it| it.hash.id()));
-        let entry =
-            |TokenRecord { hash, description: TokenDescription { principal, created, expires, .. } }| {
-                (
-                    hash.id(),
-                    IssuedToken {
-                        hash,
-                        bytes: room::bytes_of(&principal),
-                        principal: Arc::new(principal),
-                        created,
-                        expires,
-                    },
-                )
-            };
+        let entry = |TokenRecord {
+                         hash,
+                         description: TokenDescription { principal, created, expires, suspended, .. },
+                     }| {
+            (
+                hash.id(),
+                IssuedToken {
+                    hash,
+                    bytes: room::bytes_of(&principal),
+                    principal: Arc::new(principal),
+                    created,
+                    expires,
+                    is_suspended: suspended,
+                },
+            )
+        };
         records.into_iter().map(entry).collect()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt::{Debug, Write};
 
-use super::{control, file_store, tokens};
+use super::{control, events, file_store, tokens};
 use crate::access_log::Clipped;
 use crate::rpc::{Call, CallVisitor, Method, Unparsed};
 
@@ -37,6 +37,8 @@ pub fn describe(call: &Unparsed) -> Option<String> {
         tokens::CreateToken,
         tokens::ListTokens,
         tokens::RevokeToken,
+        tokens::ResumeTokens,
+        events::UnlockWriters,
         tokens::SetQuotas,
         control::BeginBackupCut,
         control::NoteBackupFolder,

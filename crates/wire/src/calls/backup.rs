@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::events::Stretch;
 use super::registry::Versioned;
-use crate::input_digest::{EventSample, RecordedInputs};
+use crate::input_digest::RecordedInputs;
 use crate::used_numbers::{Series, UsedNumbers};
 
 crate::service! {
@@ -142,8 +142,16 @@ pub enum WriterFact {
     EarlierForgotten,
     /// It lies in a gap, but that restore did not lose it.
     BackedUp,
-    /// One of the first events that it stored in this container.
-    FirstEvent(EventSample),
+    /// An earlier restore has locked it, and no one had unlocked it when the feed began.
+    Locked,
+    Unlocked,
+}
+
+impl WriterFact {
+    /// Stands for a fact that another release lacks. Inputs of version 0 say nothing.
+    pub fn nothing() -> Self {
+        Self::Inputs(RecordedInputs::default())
+    }
 }
 
 /// Asks for the registry's records of tokens and quotas.

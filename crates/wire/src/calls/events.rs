@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::calls::chains::{ChainEnd, Chained, GetChainEnd, MAX_CHAINS};
 use crate::calls::control::Identified;
 use crate::encryption::IssuedTicket;
-use crate::input_digest::{EventSample, InputDigest, RecordedInputs};
+use crate::input_digest::{InputDigest, RecordedInputs};
 pub use crate::routes::Routes;
 use crate::used_numbers::{Gaps, Series, UsedNumbers};
 use crate::voucher::{Voucher, WritePermit};
@@ -38,6 +38,7 @@ crate::service! {
         31: FindCommit -> Option<FoundCommit>,
         40: GetChainEnd -> ChainEnd,
         41: GetKafkaAddress -> Option<Address>,
+        42: UnlockWriters -> bool,
     }
 }
 
@@ -298,6 +299,38 @@ pub struct GetMarks {
     pub container: ContainerId,
     pub name: WriterName,
     pub segments: Vec<SegmentId>,
+    pub meant: MeantUse,
+}
+
+/// Which use of a name the caller means. It matters only for a name that a restore has locked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MeantUse {
+    /// Whichever the name has. That is refused with `Error::WriterLocked`.
+    #[default]
+    Current,
+    /// If this is the locked one, it counts as opened, and may then be forgotten.
+    Generation(WriterGeneration),
+    /// The caller only looks.
+    None,
+}
+
+/// Lets names that a restore has locked be opened and forgotten as any other, in the stream that `segment` is in. Only a
+/// restore locks, so a late copy does nothing. For one name, the reply says whether the container has it, locked or not.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnlockWriters {
+    pub no_relay: bool,
+    pub container: ContainerId,
+    pub segment: SegmentId,
+    pub names: WriterNames,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum WriterNames {
+    /// One of the caller's. The others take the admin right.
+    Own(WriterName),
+    /// Of any client, as `Principal::own_writer_name` gives it.
+    Stored(WriterName),
+    All,
 }
 
 /// For a writer that finds no controller: the successors of each of these segments that is durably sealed, in key order.
@@ -367,8 +400,6 @@ pub struct Registration {
     pub inputs: RecordedInputs,
     /// The ids that restores have skipped, which hold this name's lost generations.
     pub gaps: Vec<Gap>,
-    /// If the generation came from a backup, the first events that it had stored in this container.
-    pub inherited: Vec<EventSample>,
 }
 
 impl Registration {
@@ -390,6 +421,8 @@ pub struct ChangeWriter {
     pub change: WriterChange,
     /// The change is a registration that begins a use, so the container gives it its own next generation.
     pub begins_use: bool,
+    /// The change may forget a locked name that has not been opened.
+    pub force: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,11 +17,13 @@ crate::service! {
         5: SetQuotas -> bool,
         6: ExchangeRevocations -> Revocations,
         7: TellHosts -> Vec<NodeName>,
+        8: ResumeTokens -> (),
     }
 }
 
 /// A caller is not told which.
-pub const BAD_TOKEN: &str = "the token is unknown, or has been revoked, or has expired";
+pub const BAD_TOKEN: &str = "the token is unknown, or has been revoked, or has expired, or a restore has suspended it. \
+    `anabranch token list` says which, and `anabranch token resume` ends a suspension";
 
 /// Changes nothing if the token is known already, so a late repeat cannot undo a revocation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +44,22 @@ pub struct TokenDescription {
     pub created: Timestamp,
     pub expires: Option<Timestamp>,
     pub revoked: bool,
+    /// A restore has brought it back, and cannot know that it was not revoked after the backup. It is refused until it is
+    /// resumed.
+    pub suspended: bool,
+}
+
+impl TokenDescription {
+    pub fn is_good_at(&self, time: Timestamp) -> bool {
+        !self.revoked && !self.suspended && self.expires.is_none_or(|end| time < end)
+    }
+}
+
+/// Ends the suspension of one token, or with `None` of all. Only a restore suspends, and a revoked token stays revoked, so
+/// a late copy does nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResumeTokens {
+    pub id: Option<TokenId>,
 }
 
 /// The reply names the hosts that have not confirmed the revocation.

@@ -25,6 +25,7 @@ use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
 use super::inbox::Broken;
+use crate::calls::tokens::BAD_TOKEN;
 use crate::protocol::Protocol;
 
 pub const PROTOCOL_VERSION: u32 = formats::PROTOCOL.version as u32;
@@ -42,7 +43,7 @@ pub(super) enum Denial {
         to_string = "the cluster is secure; give a client ANABRANCH_CA and ANABRANCH_TOKEN_FILE, or a node --certs"
     )]
     NoCredentials,
-    #[strum(to_string = "the token is unknown, or has been revoked, or has expired")]
+    #[strum(to_string = "the token is unknown, or has been revoked, or has expired, or is suspended")]
     BadToken,
     #[strum(to_string = "this node serves only other nodes; connect to a host")]
     NodesOnly,
@@ -77,9 +78,8 @@ impl Denial {
 
     pub fn error(self) -> Error {
         match self {
-            Self::NoCredentials | Self::BadToken | Self::NodesOnly | Self::OtherClient => {
-                Error::Denied(self.to_string())
-            }
+            Self::BadToken => Error::Denied(BAD_TOKEN.into()),
+            Self::NoCredentials | Self::NodesOnly | Self::OtherClient => Error::Denied(self.to_string()),
             Self::TooManyConnections | Self::OtherBoot | Self::OtherRegistry => {
                 Error::Unavailable(self.to_string())
             }

@@ -5,7 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anabranch_client::{Client, ReadOptions, Secret, Sequence, Start, Timestamp};
+use anabranch_client::{
+    Client, Error, NamedWriter, ReadOptions, Secret, Sequence, Start, Stream, Timestamp, WriterGeneration,
+};
 use anyhow::Result;
 use parking_lot::Mutex;
 
@@ -30,6 +32,8 @@ struct Outbox {
     /// When each of the first so many was acknowledged.
     acknowledged: Vec<Timestamp>,
     is_closed: bool,
+    /// That of its name, which it keeps before it writes.
+    generation: Option<WriterGeneration>,
 }
 
 struct Teller(u64, Arc<Mutex<Outbox>>);
@@ -50,7 +54,7 @@ impl Actor for Teller {
     async fn live(&mut self, life: &mut Life) -> anabranch_client::Result<()> {
         let (Self(teller, outbox), name) = (&*self, format!("{}-deposits", life.shared.prefix));
         open(life, &name).await?;
-        let mut writer = life.client.stream(&name).await?.named_writer(&format!("teller-{teller}")).await?;
+        let mut writer = open_writer(&life.client.stream(&name).await?, *teller, outbox).await?;
         loop {
             let began = life.now();
             let unsent = outbox.lock().top_up(life);
@@ -64,6 +68,23 @@ impl Actor for Teller {
             life.pause(0..100).await;
         }
     }
+}
+
+async fn open_writer(
+    stream: &Stream,
+    teller: u64,
+    outbox: &Mutex<Outbox>,
+) -> anabranch_client::Result<NamedWriter> {
+    let (name, kept) = (format!("teller-{teller}"), outbox.lock().generation);
+    if let Some(generation) = kept {
+        match stream.resume_writer(&name, generation).await {
+            Err(Error::WriterLost) => outbox.lock().generation = None,
+            resumed => return resumed,
+        }
+    }
+    let writer = stream.named_writer(&name).await?;
+    outbox.lock().generation = Some(writer.generation());
+    Ok(writer)
 }
 
 impl Outbox {
@@ -91,6 +112,16 @@ impl Bank {
             load.producers.add(temper, Teller(number, outbox.clone()));
             load.consumers.add(temper, Bookkeeper);
         }
+    }
+
+    /// Its tellers then open their names as programs do that keep no generations.
+    pub fn drop_generations(&self) {
+        self.outboxes.iter().for_each(|it| it.lock().generation = None);
+    }
+
+    /// A teller whose first opening was never answered has none, though the backup may have its name.
+    pub fn has_all_generations(&self) -> bool {
+        self.outboxes.iter().all(|it| it.lock().generation.is_some())
     }
 
     /// With its old tokens. One teller replays everything, and the others all that was acknowledged since `backup_time`.

@@ -50,7 +50,11 @@ async fn back_up(client: &Client, target: &Target) -> Result<u64> {
 
 fn standby(world: &World, client: &Client, target: &Target) -> Task {
     let (client, target) = (client.clone(), target.clone());
-    let following = Following { interval: Duration::from_secs(1), keep_for: Duration::ZERO };
+    let following = Following {
+        interval: Duration::from_secs(1),
+        keep_for: Duration::ZERO,
+        assurances: Default::default(),
+    };
     world.env().spawn(async move {
         let Err(error) = follow(async { Ok(client) }, &target, following, &Progress::default(), |_| {}).await;
         panic!("{error}")
@@ -77,7 +81,11 @@ async fn problems(target: &Target, backup: &Backup) -> usize {
 fn a_running_standby_finds_that_an_object_is_missing_and_copies_its_events_again() {
     World::run(1, async |world| {
         let ((site, client, _, target), progress) = (start(&world).await, Progress::default());
-        let following = Following { interval: Duration::from_secs(20), keep_for: Duration::ZERO };
+        let following = Following {
+            interval: Duration::from_secs(20),
+            keep_for: Duration::ZERO,
+            assurances: Default::default(),
+        };
         let lose_an_object = async {
             world.sleep(Duration::from_secs(5)).await;
             let folder = format!("cluster-{}/", newest(&target).await.heir());
@@ -172,8 +180,11 @@ fn a_running_standby_replaces_an_attachment_that_is_lost_or_damaged() {
         World::run(1, async |world| {
             world.set_tls(Credential::node());
             let ((site, client, _, target), progress) = (start(&world).await, Progress::default());
-            let following =
-                Following { interval: Duration::from_secs(20), keep_for: Duration::from_secs(86_400) };
+            let following = Following {
+                interval: Duration::from_secs(20),
+                keep_for: Duration::from_secs(86_400),
+                assurances: Default::default(),
+            };
             let spoil = async {
                 world.sleep(Duration::from_secs(5)).await;
                 let name = site

@@ -104,7 +104,11 @@ fn a_standby_prunes_nothing_until_it_knows_whose_backups_they_are() {
         world.sleep(Duration::from_millis(5500)).await;
         drop(own);
         let (before, progress) = (location.0.lock().files.len(), Progress::default());
-        let following = Following { interval: Duration::from_secs(1), keep_for: Duration::ZERO };
+        let following = Following {
+            interval: Duration::from_secs(1),
+            keep_for: Duration::ZERO,
+            assurances: Default::default(),
+        };
         let stray = follow(std::future::pending(), &target, following, &progress, |_| {});
         assert!(world.env().timeout(Duration::from_secs(60), stray).await.is_none());
         assert_eq!(location.0.lock().files.len(), before);

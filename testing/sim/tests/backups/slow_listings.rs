@@ -16,7 +16,8 @@ fn wrongly_confirmed(scene: impl AsyncFnOnce(&World, &Location, &Target)) -> usi
     World::run(1, async |world| {
         let ((_site, client, ..), (location, target)) = (start(&world).await, Location::open(&world));
         let (confirmed, progress) = (RefCell::new(Vec::new()), Progress::default());
-        let following = Following { interval: SECOND, keep_for: Duration::ZERO };
+        let following =
+            Following { interval: SECOND, keep_for: Duration::ZERO, assurances: Default::default() };
         let on_saved = |saved: &anabranch_backup::Saved| {
             let has_objects = location.0.lock().files.keys().any(|it| it.contains("/container-"));
             confirmed.borrow_mut().push((saved.backup.name.time, has_objects));
@@ -96,7 +97,10 @@ fn a_standby_that_starts_builds_on_no_lost_file_however_slow_its_small_location_
 fn a_standby_stops_once_its_location_refuses_to_be_listed() {
     World::run(1, async |world| {
         let ((_site, client, ..), (location, target)) = (start(&world).await, Location::open(&world));
-        let (following, progress) = (Following { interval: SECOND, keep_for: SECOND }, Progress::default());
+        let (following, progress) = (
+            Following { interval: SECOND, keep_for: SECOND, assurances: Default::default() },
+            Progress::default(),
+        );
         let refuse = |_: &_| location.0.lock().refuses_listings = true;
         let standby = follow(async { Ok(client) }, &target, following, &progress, refuse);
         let Err(error) = world.env().timeout(60 * SECOND, standby).await.expect("it goes on unchecked");

@@ -253,6 +253,7 @@ fn an_owner_that_has_been_replaced_does_not_refuse_a_writer_for_which_room_has_b
             name,
             change,
             begins_use: false,
+            force: false,
         });
         world.sleep(SECOND).await;
         former.resume();

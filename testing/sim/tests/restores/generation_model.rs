@@ -1,7 +1,8 @@
 //! Random orders of a name's uses, forgets, backups, restores, interrupted replays and late requests.
 //!
 //! The till does as docs/backups.md says. A restore takes any backup of any history. Every use begins with the same
-//! event, so only generations tell them apart.
+//! event, so only generations tell them apart. Now and then the till opens or forgets its name without a generation, as one
+//! that keeps none would, and whatever it is then let write must not be skipped.
 
 use std::collections::BTreeSet;
 
@@ -27,6 +28,14 @@ struct Model {
     events: BTreeSet<(usize, u64)>,
     current: Option<GenerationInStream>,
     forgotten: BTreeSet<GenerationInStream>,
+    /// Of the current generation.
+    lock: Option<Lock>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Lock {
+    Unopened,
+    Opened,
 }
 
 impl Model {
@@ -51,16 +60,19 @@ struct Till {
 }
 
 impl Till {
-    async fn resume(&self, generation: GenerationInStream) -> Result<NamedWriter> {
+    async fn resume(&mut self, generation: GenerationInStream) -> Result<NamedWriter> {
         let resumed = self.stream.resume_writer_in(NAME, generation).await;
         self.model.check(generation, resumed.as_ref().map(drop).map_err(Error::clone));
+        if resumed.is_ok() {
+            self.model.lock = self.model.lock.and(Some(Lock::Opened));
+        }
         resumed
     }
 
     /// `None` if the use is forgotten. It goes only by the cluster's answers.
     async fn open(&mut self, index: usize) -> Option<NamedWriter> {
         let mut is_lost = true;
-        for &generation in &self.uses[index].generations {
+        for generation in self.uses[index].generations.clone() {
             match self.resume(generation).await {
                 Ok(writer) => return Some(writer),
                 Err(Error::WriterForgotten) => return None,
@@ -83,8 +95,36 @@ impl Till {
 
     async fn forget(&mut self, generation: GenerationInStream) {
         let outcome = self.stream.forget_writer_in(NAME, generation).await;
-        self.model.forgotten.extend(self.model.current.take_if(|it| *it == generation));
+        if self.model.current == Some(generation) {
+            if self.model.lock == Some(Lock::Unopened) {
+                return assert_eq!(outcome, Err(Error::WriterLocked));
+            }
+            self.model.lock = None;
+            self.model.forgotten.extend(self.model.current.take());
+        }
         self.model.check(generation, outcome.and(Err(Error::WriterForgotten)));
+    }
+
+    /// Sends the latest use without its generation. Only a use that the till itself has begun here is its own to keep apart.
+    async fn send_without_generation(&mut self) {
+        let index = self.uses.len() - 1;
+        let is_own = |it: GenerationInStream| self.uses[index].generations.contains(&it);
+        let is_in_order = self.model.current.is_some_and(is_own);
+        if self.model.lock.is_some() {
+            assert_eq!(self.stream.forget_writer(NAME).await, Err(Error::WriterLocked));
+        } else if !is_in_order {
+            return;
+        }
+        match self.stream.named_writer(NAME).await {
+            Ok(mut writer) => {
+                for number in 1..=self.uses[index].events {
+                    self.write(&mut writer, index, number).await;
+                }
+                self.check().await;
+                assert!(self.model.lock.is_none(), "a locked name has opened");
+            }
+            Err(error) => assert!(error == Error::WriterLocked && self.model.lock.is_some(), "{error}"),
+        }
     }
 
     /// Sends its whole outbox, but dies after so many requests.
@@ -128,7 +168,11 @@ async fn run(world: &World) {
         Target::new(&world.env(), Arc::new(Subfolder(storage(site), folder)), None)
     };
     let (mut backups, mut standby) = (Vec::new(), None);
+    let mut careless = world.rng_for("no generation");
     for step in 0..60 {
+        if careless.bool() {
+            till.send_without_generation().await;
+        }
         let index = rng.usize(..till.uses.len());
         let late = rng.choice(&till.uses[index].generations).copied();
         match (rng.u32(..14), late) {
@@ -147,8 +191,12 @@ async fn run(world: &World) {
                     till.write(&mut writer, index, rng.u64(1..=till.uses[index].events)).await;
                 }
             }
-            // To forget the current use is the till's own choice.
-            (9, Some(late)) if till.model.current != Some(late) => till.forget(late).await,
+            // To forget the current use once it has opened that is the till's own choice.
+            (9, Some(late))
+                if till.model.current != Some(late) || till.model.lock == Some(Lock::Unopened) =>
+            {
+                till.forget(late).await
+            }
             (10..12, _) => {
                 // A run's first backup has an image of the names, and its later ones add what they have done since.
                 if standby.is_none() {
@@ -168,6 +216,7 @@ async fn run(world: &World) {
                 site.finish("the restore", restore.run()).await;
                 client = site.client().await;
                 (till.stream, till.model) = (client.stream("tills").await.unwrap(), model.clone());
+                till.model.lock = till.model.current.and(Some(Lock::Unopened));
             }
             _ => {}
         }

@@ -1,26 +1,26 @@
 //! A till numbers each day's payments from 1, and forgets its name between days.
 
-use anabranch_client::NamedWriter;
+use anabranch_client::{Force, NamedWriter};
 use anabranch_model::{GenerationInStream, Sequence};
 
 use super::*;
 
-async fn send(stream: &Stream, till: Result<NamedWriter>, day: &str) -> Result<GenerationInStream> {
+pub async fn send(stream: &Stream, till: Result<NamedWriter>, day: &str) -> Result<GenerationInStream> {
     let mut till = till?;
     till.write(Sequence(1), day, "event").await?.await?;
     Ok(GenerationInStream(stream.id(), till.generation()))
 }
 
-async fn pay(stream: &Stream, day: &str) -> Result<GenerationInStream> {
+pub async fn pay(stream: &Stream, day: &str) -> Result<GenerationInStream> {
     send(stream, stream.named_writer("till").await, day).await
 }
 
-async fn pay_afresh(stream: &Stream, day: &str) -> GenerationInStream {
+pub async fn pay_afresh(stream: &Stream, day: &str) -> GenerationInStream {
     stream.forget_writer("till").await.unwrap();
     pay(stream, day).await.unwrap()
 }
 
-async fn replay(stream: &Stream, day: &str, generation: GenerationInStream) -> Result<()> {
+pub async fn replay(stream: &Stream, day: &str, generation: GenerationInStream) -> Result<()> {
     send(stream, stream.resume_writer_in("till", generation).await, day).await.map(drop)
 }
 
@@ -30,7 +30,7 @@ async fn replay_lost(stream: &Stream, day: &str, lost: GenerationInStream) -> Ge
     pay(stream, day).await.unwrap()
 }
 
-async fn days(stream: &Stream) -> String {
+pub async fn days(stream: &Stream) -> String {
     let mut keys = keys_from(stream, Start::Head).await.unwrap();
     keys.sort();
     String::from_utf8(keys.join(&b' ')).unwrap()
@@ -129,21 +129,22 @@ fn a_replay_without_a_generation_is_not_skipped_after_a_lost_forget() {
         World::run(1, async |world| {
             let (old, client, _) = start(&world).await;
             let stream = client.create_stream("tills", segments, Default::default()).await.unwrap();
-            pay_afresh(&stream, "mon").await;
+            let mon = pay_afresh(&stream, "mon").await;
             let backup = back_up(&old, &client).await;
             pay_afresh(&stream, "tue").await;
 
             let (_site, client) = promote(&old, &backup, 1).await;
             let stream = client.stream("tills").await.unwrap();
-            let mut till = stream.named_writer("till").await.unwrap();
-            for number in [1, 2] {
-                assert_refused(
-                    till.write(Sequence(number), "tue", "event").await.map(drop),
-                    "forget the writer",
-                );
-            }
-            pay(&stream, "mon").await.unwrap();
-            pay_afresh(&stream, "tue").await;
+            assert_eq!(pay(&stream, "tue").await, Err(Error::WriterLocked));
+            replay(&stream, "mon", mon).await.unwrap();
+            assert_eq!(
+                pay(&stream, "tue").await,
+                Err(Error::WriterLocked),
+                "Monday's replay unlocks nothing"
+            );
+            assert_eq!(stream.forget_writer("till").await, Err(Error::WriterLocked));
+            stream.forget_writer_in("till", mon).await.unwrap();
+            pay(&stream, "tue").await.unwrap();
             assert_eq!(days(&stream).await, "mon tue");
         });
     }
@@ -152,30 +153,30 @@ fn a_replay_without_a_generation_is_not_skipped_after_a_lost_forget() {
 /// Each use begins with so many events that are `alike`.
 fn replay_a_later_use_without_its_generation(alike: u64, is_batched: bool) {
     World::run(1, async |world| {
-        let work = async |stream: &Stream, day: &str| {
-            let mut till = stream.named_writer("till").await?;
+        let work = async |till: Result<NamedWriter>, day: &str| {
+            let mut till = till?;
             for number in 1..=alike {
                 let ack = till.write(Sequence(number), "open", "event").await?;
                 if !is_batched {
                     ack.await?;
                 }
             }
-            till.write(Sequence(100), day, "event").await?.await
+            till.write(Sequence(100), day, "event").await?.await.map(|()| till.generation())
         };
         let (old, client, stream) = start(&world).await;
-        work(&stream, "mon").await.unwrap();
+        let mon = work(stream.named_writer("till").await, "mon").await.unwrap();
         let backup = back_up(&old, &client).await;
         stream.forget_writer("till").await.unwrap();
-        work(&stream, "tue").await.unwrap();
+        work(stream.named_writer("till").await, "tue").await.unwrap();
         let wanted = days(&stream).await;
 
         let (_site, client) = promote(&old, &backup, 1).await;
         let stream = client.stream("payments").await.unwrap();
-        let replayed = work(&stream, "tue").await;
-        assert!(replayed.is_err() || days(&stream).await.contains("tue"), "the replay was skipped");
-        work(&stream, "mon").await.unwrap();
-        stream.forget_writer("till").await.unwrap();
-        work(&stream, "tue").await.unwrap();
+        let replayed = work(stream.named_writer("till").await, "tue").await;
+        assert_eq!(replayed, Err(Error::WriterLocked), "the replay was skipped");
+        work(stream.resume_writer("till", mon).await, "mon").await.unwrap();
+        stream.forget_writer_generation("till", mon).await.unwrap();
+        work(stream.named_writer("till").await, "tue").await.unwrap();
         assert_eq!(days(&stream).await, wanted);
     });
 }
@@ -188,7 +189,6 @@ fn a_later_use_that_begins_with_the_same_event_is_not_skipped() {
 }
 
 #[test]
-#[should_panic(expected = "the replay was skipped")] // Known bug 407
 fn a_later_use_that_begins_with_the_same_eight_events_is_not_skipped() {
     replay_a_later_use_without_its_generation(8, true);
 }
@@ -197,11 +197,11 @@ fn a_later_use_that_begins_with_the_same_eight_events_is_not_skipped() {
 fn an_event_that_was_stored_since_the_restore_is_not_taken_for_the_backups() {
     World::run(1, async |world| {
         let (old, client, stream) = start(&world).await;
-        stream.named_writer("till").await.unwrap();
+        let opened = GenerationInStream(stream.id(), stream.named_writer("till").await.unwrap().generation());
         let (_site, client) = promote(&old, &back_up(&old, &client).await, 1).await;
         let stream = client.stream("payments").await.unwrap();
-        pay(&stream, "mon").await.unwrap();
-        pay(&stream, "repeat").await.unwrap();
+        replay(&stream, "mon", opened).await.unwrap();
+        replay(&stream, "repeat", opened).await.unwrap();
         assert_eq!(days(&stream).await, "mon");
     });
 }
@@ -293,7 +293,6 @@ fn a_use_that_was_being_opened_during_the_backup_is_not_called_forgotten() {
 }
 
 #[test]
-#[should_panic(expected = "its lost event is not asked for")] // Known bug 1042
 fn a_forget_before_the_replay_does_not_end_the_backups_own_use() {
     World::run(1, async |world| {
         let (old, client, stream) = start(&world).await;
@@ -305,8 +304,15 @@ fn a_forget_before_the_replay_does_not_end_the_backups_own_use() {
 
         let (_site, client) = promote(&old, &backup, 1).await;
         let stream = client.stream("payments").await.unwrap();
-        stream.forget_writer_in("till", mon).await.ok();
-        let replayed = replay(&stream, "mon", mon).await;
-        assert_ne!(replayed, Err(Error::WriterForgotten), "its lost event is not asked for");
+        // Asking about a forget must not count as the opening.
+        for given in [Some(mon), None, Some(mon)] {
+            assert_eq!(stream.forget_writer_with("till", given, Force::No).await, Err(Error::WriterLocked));
+        }
+        let mut till = stream.resume_writer_in("till", mon).await.expect("its lost event is not asked for");
+        for (number, key) in [(1, "mon"), (2, "late")] {
+            till.write(Sequence(number), key, "event").await.unwrap().await.unwrap();
+        }
+        stream.forget_writer_in("till", mon).await.unwrap();
+        assert_eq!(days(&stream).await, "late mon");
     });
 }

@@ -4,13 +4,14 @@ mod accepted_losses;
 mod expired_times;
 mod generation_model;
 mod generations;
+mod locks;
 mod rewinds;
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_backup::{Backup, Keep, Kind, Progress, Restore, Run, Target, prune, verify};
+use anabranch_backup::{Assurances, Backup, Keep, Kind, Progress, Restore, Run, Target, prune, verify};
 use anabranch_client::{Client, Compactor, ReadOptions, Start, Stream};
 use anabranch_model::{ClusterId, Compaction, Error, Principal, Result, Secret, formats};
 use anabranch_registry::embedded::Store;
@@ -89,6 +90,7 @@ fn promotion(site: &Deployment) -> Restore {
         backup: None,
         storage: None,
         is_unverified: false,
+        assurances: Assurances::default(),
         registry,
         copies: 3,
         client,
@@ -96,9 +98,20 @@ fn promotion(site: &Deployment) -> Restore {
     }
 }
 
+const KEEP_TOKENS: Assurances = Assurances { names_never_reused: false, keep_tokens: true };
+
 async fn promote(old: &Deployment, backup: &Backup, hosts: usize) -> (Arc<Deployment>, Client) {
+    promote_assured(old, backup, hosts, Assurances::default()).await
+}
+
+async fn promote_assured(
+    old: &Deployment,
+    backup: &Backup,
+    hosts: usize,
+    assurances: Assurances,
+) -> (Arc<Deployment>, Client) {
     let site = replace(old, backup.heir(), hosts).await;
-    site.finish("the promotion", promotion(&site).run()).await;
+    site.finish("the promotion", Restore { assurances, ..promotion(&site) }.run()).await;
     let client = site.client().await;
     (site, client)
 }
@@ -251,7 +264,12 @@ fn a_restore_that_was_given_up_leaves_no_token_working_that_the_next_ones_backup
         }
 
         let site = replace(&old, heir, 1).await;
-        let restore = |backup| Restore { backup, storage: Some(target(&site)), ..promotion(&site) };
+        let restore = |backup| Restore {
+            backup,
+            storage: Some(target(&site)),
+            assurances: KEEP_TOKENS,
+            ..promotion(&site)
+        };
         site.hosts()[0].node.pause();
         assert!(env.timeout(20 * SECOND, restore(None).run()).await.is_none());
         assert_eq!(Tokens::list(&site.registry()).await.unwrap().len(), 0);
@@ -279,8 +297,12 @@ fn a_promotion_that_is_run_again_leaves_no_token_working_that_a_try_in_between_b
             let registry = site.registry();
             let tokens = async || Tokens::list(&registry).await.unwrap().len();
             site.hosts()[0].node.pause();
-            let between =
-                Restore { target: elsewhere(&site), storage: Some(target(&site)), ..promotion(&site) };
+            let between = Restore {
+                target: elsewhere(&site),
+                storage: Some(target(&site)),
+                assurances: KEEP_TOKENS,
+                ..promotion(&site)
+            };
             for restore in [&promotion(&site), &between] {
                 assert!(env.timeout(20 * SECOND, restore.run()).await.is_none());
                 let doing = restore.progress.step().doing;
@@ -303,7 +325,7 @@ fn a_promotion_that_is_run_again_leaves_no_token_working_that_a_try_in_between_b
                 assert_eq!(registry.find_cluster().await, Ok(None), "a cluster has another backup's token");
                 return target(&site).contents().await.unwrap().require_unpromoted().unwrap();
             }
-            site.finish("the promotion", promotion(&site).run()).await;
+            site.finish("the promotion", Restore { assurances: KEEP_TOKENS, ..promotion(&site) }.run()).await;
             let outcome = Tokens::follow(&env, site.registry()).authenticate(&secret).await;
             assert!(matches!(outcome, Err(Error::Denied(_))), "a token that the backup lacks works");
         });
@@ -403,7 +425,16 @@ fn a_registry_that_is_bound_to_a_copy_refuses_a_promotion_of_the_same_backup() {
         let saved = back_up(&old, &client).await;
         let (site, restore) = restore_of(&old, &saved, true).await;
         let (source, backup) = (old.cluster.id, (saved.name.number, saved.name.time));
-        let bound = Restoration { source, backup, containers: 1, nonce: 1, folder: None, gaps: Vec::new() };
+        let bound = Restoration {
+            source,
+            backup,
+            containers: 1,
+            nonce: 1,
+            folder: None,
+            gaps: Vec::new(),
+            locks_names: true,
+            suspends_tokens: false,
+        };
         bound.record(&site.registry(), site.cluster.id).await.unwrap();
         let outcome = world.env().timeout(60 * SECOND, restore.run()).await;
         assert!(
@@ -426,6 +457,8 @@ fn a_registry_that_is_bound_to_one_backup_refuses_another() {
             nonce: 1,
             folder: Some(last.heir()),
             gaps: Vec::new(),
+            locks_names: true,
+            suspends_tokens: false,
         };
         let registry = site.registry();
         registry.use_newest_formats();
@@ -540,7 +573,7 @@ fn a_backup_without_the_registry_has_the_tokens_and_revocations_that_hosts_know(
         processes.iter().find(|it| it.node.name().starts_with("registry")).unwrap().lose_for_good();
         let backup = env.timeout(60 * SECOND, back_up(&old, &client)).await.expect("no backup was taken");
 
-        let (site, _) = promote(&old, &backup, 1).await;
+        let (site, _) = promote_assured(&old, &backup, 1, KEEP_TOKENS).await;
         let tokens = Tokens::follow(&env, site.registry());
         assert!(tokens.authenticate(&secrets[0]).await.is_ok());
         assert!(matches!(tokens.authenticate(&secrets[1]).await, Err(Error::Denied(_))));
@@ -567,7 +600,7 @@ fn a_backup_has_a_token_that_only_one_host_has_heard_of() {
 
             let backup = run.back_up().await.unwrap().backup;
             world.heal();
-            let (site, _) = promote(&old, &backup, 1).await;
+            let (site, _) = promote_assured(&old, &backup, 1, KEEP_TOKENS).await;
             assert!(Tokens::follow(&env, site.registry()).authenticate(&secret).await.is_ok());
         });
     }
@@ -671,7 +704,10 @@ fn restore_after_a_revocation(is_backed_up: bool) {
         let latest = if is_backed_up { back_up(&old, &client).await } else { first };
 
         let site = replace(&old, latest.heir(), 1).await;
-        let restore = Restore { backup: Some(1), storage: Some(target(&site)), ..promotion(&site) };
+        // A revocation that the restore can see holds even if no token is suspended.
+        let assurances = Assurances { keep_tokens: is_backed_up, ..Assurances::default() };
+        let restore =
+            Restore { backup: Some(1), storage: Some(target(&site)), assurances, ..promotion(&site) };
         site.finish("the restore", restore.run()).await;
         let outcome = Tokens::follow(&env, site.registry()).authenticate(&secret).await;
         assert!(matches!(outcome.expect_err("a revoked token works again"), Error::Denied(_)));
@@ -679,7 +715,6 @@ fn restore_after_a_revocation(is_backed_up: bool) {
 }
 
 #[test]
-#[should_panic(expected = "a revoked token works again")] // Known bug 640
 fn a_restore_revives_no_token_that_was_revoked_after_the_last_backup() {
     restore_after_a_revocation(false);
 }
@@ -705,7 +740,7 @@ fn a_restore_refuses_waiting_nodes_of_the_last_release_and_leaves_their_records_
         assert_eq!(Restoration::all(&registry).await, Ok(Vec::new()));
         target(&site).contents().await.unwrap().require_unpromoted().unwrap();
         let rows = site.cluster.registry_store.open(&env).load().await.unwrap();
-        assert_eq!(rows["init/roll-call"].value.as_ref().unwrap()[0], formats::REGISTRY.version - 1);
+        assert_eq!(rows["init/roll-call"].value.as_ref().unwrap()[0], formats::REGISTRY.version);
     });
 }
 

@@ -41,11 +41,6 @@ impl Restores {
         gaps
     }
 
-    /// Whether the cluster began with this generation, which must be a current one.
-    pub fn is_inherited(&self, generation: WriterGeneration) -> bool {
-        self.gaps.last().is_some_and(|gap| generation < gap.generations.end)
-    }
-
     pub fn drop_stream(&mut self, stream: StreamId) {
         self.backed_up.retain(|(key, _), _| key.0 != stream);
     }

@@ -3,11 +3,12 @@
 //! Terms, marks and counters are left out. They concern only openings, and no opening outlives its cluster.
 
 use anabranch_model::{
-    ClientId, ContainerId, Gap, Offset, Result, SegmentId, StreamId, WriterId, WritersRevision, codec,
+    ClientId, ContainerId, Gap, Offset, Result, SegmentId, StreamId, WriterId, WriterName, WritersRevision,
+    codec,
 };
 use anabranch_wire::calls::backup::{WriterEvent, WriterFact, WriterLife};
 use anabranch_wire::calls::events::WriterChange;
-use anabranch_wire::input_digest::{EventSample, RecordedInputs};
+use anabranch_wire::input_digest::RecordedInputs;
 use anabranch_wire::used_numbers::{Series, UsedNumbers};
 use bytes::Bytes;
 
@@ -23,7 +24,7 @@ pub struct SavedWriter {
     pub stored: Vec<Series>,
     pub enlisted: Vec<(ContainerId, SegmentId)>,
     pub inputs: RecordedInputs,
-    pub first_events: Vec<EventSample>,
+    pub is_locked: bool,
 }
 
 /// All that one container is to know of named writers.
@@ -60,26 +61,22 @@ impl NamedWriters {
                         .map(|&(container, anchor)| WriterFact::Enlisted(container, anchor)),
                 )
                 .chain(self.inputs.get(&key).cloned().map(WriterFact::Inputs))
-                .chain(
-                    self.first_events
-                        .get(&key)
-                        .into_iter()
-                        .flat_map(|it| it.all())
-                        .map(WriterFact::FirstEvent),
-                )
+                .chain(self.locks.is_locked(key).then_some(WriterFact::Locked))
                 .map(move |fact| WriterEvent::Writer(life, fact))
         });
         living.chain(self.restores.describe()).chain([WriterEvent::issued(self.next_generation())])
     }
 
-    pub(crate) fn describe_first_event(
+    /// For locks that are about to go.
+    pub(crate) fn describe_unlocking(
         &self,
-        key @ (stream, name): Key,
-        sample: EventSample,
-    ) -> Option<WriterEvent> {
-        let writer = self.writers.get(&key)?;
-        let life = WriterLife { stream, name, generation: writer.generation };
-        Some(WriterEvent::Writer(life, WriterFact::FirstEvent(sample)))
+        stream: StreamId,
+        name: Option<WriterName>,
+    ) -> impl Iterator<Item = WriterEvent> {
+        self.locks.among(stream, name).map(|key @ (stream, name)| {
+            let generation = self.writers.get(&key).expect("a lock ends with its writer").generation;
+            WriterEvent::Writer(WriterLife { stream, name, generation }, WriterFact::Unlocked)
+        })
     }
 
     /// For a change that has just been made.
@@ -115,7 +112,7 @@ impl NamedWriters {
 
     fn restore_one(&mut self, life: WriterLife, saved: SavedWriter) -> Result<()> {
         let (WriterLife { stream, name, generation }, seen) = (life, self.revision);
-        let (SavedWriter { client, used, stored, enlisted, inputs, first_events }, key) =
+        let (SavedWriter { client, used, stored, enlisted, inputs, is_locked }, key) =
             (saved, (stream, name));
         self.change(client, key, WriterChange::Register { generation, seen });
         if let Some((numbers, old_numbers)) = used {
@@ -131,8 +128,8 @@ impl NamedWriters {
                 writer.acknowledge(series.last(), None);
             }
         });
-        if !first_events.is_empty() {
-            self.first_events.entry(key).or_default().inherited = first_events;
+        if is_locked {
+            self.locks.lock(key);
         }
         self.inputs.extend((inputs.version > 0).then_some((key, inputs)));
         Ok(())

@@ -21,8 +21,8 @@ use anabranch_wire::calls::backup::{CopyEvents, FollowWriters, GetAccess, GetKno
 use anabranch_wire::calls::control::{ControlCall, GetMap, Identify, OnBehalfOf};
 use anabranch_wire::calls::events::{
     Append, ChangeWriter, CheckLeader, EventsCall, FindCommit, FindOldNumbers, FindTime, GetFinalMarks,
-    GetMarks, GetRoutes, GetSeals, GetTicket, ListSegments, MAX_CALL_ITEMS, Source, Subscribe, WatchRoutes,
-    Write,
+    GetMarks, GetRoutes, GetSeals, GetTicket, ListSegments, MAX_CALL_ITEMS, Source, Subscribe, UnlockWriters,
+    WatchRoutes, Write, WriterNames,
 };
 use anabranch_wire::calls::releases::GetReleases;
 use anabranch_wire::calls::tokens::{ExchangeRevocations, TellHosts, TokensCall};
@@ -85,6 +85,9 @@ impl Access {
             }
             TokensCall::RevokeToken(Inbound { request, responder, .. }) => {
                 responder.finish(self.revoke(request.id).await);
+            }
+            TokensCall::ResumeTokens(Inbound { request, responder, .. }) => {
+                responder.finish(Tokens::resume(&self.registry, request.id).await);
             }
             TokensCall::ExchangeRevocations(Inbound { request, responder, .. }) => {
                 responder.reply(&self.gossip().answer(request));
@@ -250,6 +253,17 @@ impl Gate for Access {
                     .await?;
                 let name = principal.own_writer_name(request.name);
                 call.amend(&ChangeWriter { client: caller.client, name, ..request });
+            }
+            UnlockWriters::METHOD => {
+                let request: UnlockWriters = call.peek()?;
+                let (right, names) = match request.names {
+                    WriterNames::Own(name) => {
+                        (Right::Write, WriterNames::Stored(principal.own_writer_name(name)))
+                    }
+                    others => (Right::Admin, others),
+                };
+                self.require(caller, principal, right, Some(request.container), &[request.segment]).await?;
+                call.amend(&UnlockWriters { names, ..request });
             }
             GetRoutes::METHOD | WatchRoutes::METHOD | CheckLeader::METHOD => {}
             GetTicket::METHOD => call

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_client::{Client, CommitMode, Force, ScalePlan, WorkerOptions};
+use anabranch_client::{Client, CommitMode, Force, NamedWriter, ScalePlan, WorkerOptions};
 use anabranch_model::{Error, Result, Retention, Sequence, StreamSettings};
 use anabranch_platform::Env;
 use fastrand::Rng;
@@ -94,11 +94,37 @@ impl Clerk {
         }
     }
 
+    /// As the runbook says for a name that is never reused: with a generation that it has kept, or else by unlocking it.
+    async fn open_writer(&self, teller: u8) -> Result<NamedWriter> {
+        let (stream, name) = (self.client.stream(stream_of(teller)).await?, format!("teller-{teller}"));
+        let kept = self.books.generations.lock().get(&teller).cloned().unwrap_or_default();
+        for &generation in kept.iter().rev() {
+            match stream.resume_writer(&name, generation).await {
+                Err(Error::WriterLost) => {}
+                // It died between opening its name here and keeping the new generation.
+                Err(Error::Invalid(why)) if why.contains("the name is in use") => {}
+                resumed => return resumed,
+            }
+        }
+        let writer = match stream.named_writer(&name).await {
+            Err(Error::WriterLocked) => {
+                stream.unlock_writer(&name).await?;
+                self.env.count("teller_unlocked");
+                stream.named_writer(&name).await?
+            }
+            opened => opened?,
+        };
+        if self.branch == 0 {
+            self.books.generations.lock().entry(teller).or_default().insert(writer.generation());
+        }
+        Ok(writer)
+    }
+
     /// Sends all of its outbox that is not acknowledged, and some new deposits.
     async fn tell(&mut self, desk: u8) -> Result<()> {
-        let (teller, Self { books, env, client, rng, .. }) = (2 * self.branch + desk, self);
-        let mut writer =
-            client.stream(stream_of(teller)).await?.named_writer(&format!("teller-{teller}")).await?;
+        let teller = 2 * self.branch + desk;
+        let mut writer = self.open_writer(teller).await?;
+        let Self { books, env, rng, .. } = self;
         let mut outbox = books.outboxes.lock().entry(teller).or_default().clone();
         let mut number = outbox.last().map_or(Sequence(0), |it| it.deposit.number);
         outbox.retain(|it| it.acknowledged_at.is_none());
@@ -185,22 +211,19 @@ impl Clerk {
             client.create_stream(SCRATCH, 2, Default::default()).await.map(drop).or_else(unless_raced)?;
             let stream = client.stream(SCRATCH).await?;
             for _ in 0..rng.u8(..3) {
-                let (mut writer, key) = (stream.named_writer("temp").await?, rng.u8(..));
-                let note = format!("{:?}", writer.generation());
-                // Each note has its own key, so a use of the name that a restore brought back must be forgotten first.
-                let restored = books.restored_notes.lock().get(&(stream.id(), note.clone().into())).copied();
-                let contradicts_backup = restored.is_some_and(|it| it != key);
-                match writer.write(Sequence(1), [key], &note).await {
-                    Err(Error::Invalid(why))
-                        if contradicts_backup && why.contains("has an earlier use of the name") =>
-                    {
-                        env.count("earlier_use_refused")
+                // Each note is new, so a use of the name that a restore brought back must be forgotten first.
+                let mut writer = match stream.named_writer("temp").await {
+                    Err(Error::WriterLocked) => {
+                        env.count("earlier_use_refused");
+                        stream.forget_writer_with("temp", None, Force::Yes).await?;
+                        stream.named_writer("temp").await?
                     }
-                    written => {
-                        written?.await?;
-                        assert!(!contradicts_backup, "a new note of {note} was taken for the backup's");
-                    }
-                }
+                    opened => opened?,
+                };
+                let (key, note) = (rng.u8(..), format!("{:?}", writer.generation()));
+                let is_restored = books.restored_notes.lock().contains(&(stream.id(), note.clone().into()));
+                assert!(!is_restored, "a new note of {note} would be taken for the backup's");
+                writer.write(Sequence(1), [key], &note).await?.await?;
                 env.sleep(rng.span(Duration::from_millis(500))).await;
                 stream.forget_writer("temp").await?;
             }

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anabranch_client::{Client, Settings};
-use anabranch_model::{Address, EventId, Place, Position, Sequence, StreamId};
+use anabranch_model::{
+    Address, Error, EventId, Place, Position, Result, Sequence, StreamId, WriterGeneration,
+};
 use anabranch_platform::Env;
 use anabranch_world::World;
 use fastrand::Rng;
@@ -30,8 +32,10 @@ pub struct Books {
     pub sighted: Mutex<Sighted>,
     /// Where the receipts ended in the last backup that was restored, and what had been acknowledged before it.
     pub last_restore: Mutex<(Vec<Place>, BTreeSet<Deposit>)>,
-    /// The key of each of the scribblers' notes that this site was restored with, by its stream and its text.
-    pub restored_notes: Mutex<BTreeMap<(StreamId, Vec<u8>), u8>>,
+    /// The scribblers' notes that this site was restored with, each as its stream and its text.
+    pub restored_notes: Mutex<BTreeSet<(StreamId, Vec<u8>)>>,
+    /// By teller, the generation of its name at each site. Only the first branch keeps them.
+    pub generations: Mutex<BTreeMap<u8, BTreeSet<WriterGeneration>>>,
     credential: Option<Credential>,
     is_closed: AtomicBool,
 }
@@ -94,6 +98,7 @@ impl Books {
             sighted,
             last_restore,
             restored_notes: Mutex::default(),
+            generations: Mutex::default(),
             credential,
             is_closed,
         })
@@ -114,6 +119,14 @@ impl Books {
                 Ok(client) => return client,
                 Err(error) => assert!(!error.is_refusal(), "the bank was refused: {error}"),
             }
+        }
+    }
+
+    pub async fn is_refused(&self, hosts: &[Address]) -> Result<bool> {
+        let env = self.world.env().with_tls(self.credential.clone());
+        match Client::connect_with(&env, hosts, Settings::default()).await {
+            Err(Error::Denied(_)) => Ok(true),
+            connected => connected.map(|_| false),
         }
     }
 

@@ -56,13 +56,13 @@ async fn read_all(site: &Deployment, client: &Client, name: &str) -> Vec<StoredE
 }
 
 async fn record_restored_notes(site: &Deployment, client: &Client, books: &Books) {
-    let mut notes = BTreeMap::new();
+    let mut notes = BTreeSet::new();
     if let Some(stream) =
         site.finish("opening a stream", async { Ok(client.stream(SCRATCH).await.ok()) }).await
     {
         for note in read_all(site, client, SCRATCH).await {
-            let other = notes.insert((stream.id(), note.payload().to_vec()), note.key()[0]);
-            assert_eq!(other, None, "one generation has stored two notes under one number");
+            let is_new = notes.insert((stream.id(), note.payload().to_vec()));
+            assert!(is_new, "one generation has stored two notes under one number");
         }
     }
     *books.restored_notes.lock() = notes;

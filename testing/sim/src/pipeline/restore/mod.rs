@@ -11,7 +11,7 @@ mod vault;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_backup::{Backup, Progress, Restore, Restored};
+use anabranch_backup::{Assurances, Backup, Progress, Restore, Restored};
 use anabranch_client::{Compactor, Force};
 use anabranch_registry::RestoreNonce;
 use anabranch_registry::records::DeletionClaim;
@@ -37,8 +37,9 @@ pub const RESTORE: Scenario = Scenario {
         "restored_by_copying",
         "restored_in_place",
         "state_restored",
+        "teller_unlocked",
     ],
-    must_reach_in_a_soak: &["backup_overtaken", "earlier_use_refused"],
+    must_reach_in_a_soak: &["backup_overtaken", "earlier_use_refused", "suspended_token_refused"],
 };
 
 /// The same, but the site has no backup, and keeps its log servers' disks and its storage. Nothing acknowledged may be lost.
@@ -107,6 +108,8 @@ async fn run(world: World, is_offline: bool) {
         if is_offline && world.env().is_secure() {
             // The token went with the registry.
             site.create_token_again("bank", &mut for_token.clone()).await;
+        } else if restored.from.suspends_tokens {
+            resume_tokens(&site, &books).await;
         }
         judge::restored_site(&site, &books, &restored, covers, &mut rng).await;
         books.rewind_to(covers, &mut rng);
@@ -120,6 +123,13 @@ async fn run(world: World, is_offline: bool) {
     restart_hosts(&site).await;
     judge::last_site(&site, &books).await;
     require_nothing_left(&site).await;
+}
+
+async fn resume_tokens(site: &Deployment, books: &Books) {
+    let is_refused = site.finish("showing a token", books.is_refused(&site.host_addresses())).await;
+    assert!(is_refused, "a token works before it is resumed");
+    site.world().env().count("suspended_token_refused");
+    site.finish("resuming the tokens", site.client().await.resume_all_tokens()).await;
 }
 
 fn draw_tuning(rng: &mut Rng) -> Tuning {
@@ -259,12 +269,25 @@ async fn restore(
 fn add_restorer(site: &Deployment, backup: Option<u64>, is_in_place: bool) -> Arc<Mutex<Option<Restored>>> {
     let (outcome, copies, file_stores) =
         (Arc::new(Mutex::new(None)), site.tuning.shape.copies, site.file_stores());
+    // The scribblers reuse their name.
+    let assurances =
+        Assurances { names_never_reused: false, keep_tokens: site.cluster.id.0.is_multiple_of(2) };
     let reported = outcome.clone();
     site.cluster.add("restorer", move |env, registry| {
         let storage = (!is_in_place).then(|| vault::target_at(&env, &file_stores));
         let (target, client, progress) = (Vault::target(&env), Default::default(), Progress::default());
         let (restore, outcome) = (
-            Restore { target, backup, storage, is_unverified: false, registry, copies, client, progress },
+            Restore {
+                target,
+                backup,
+                storage,
+                is_unverified: false,
+                assurances,
+                registry,
+                copies,
+                client,
+                progress,
+            },
             reported.clone(),
         );
         async move {

@@ -133,8 +133,11 @@ impl Vault {
             self.confirmed.lock().insert(saved.backup.name, began);
         };
         if is_standby {
-            let following =
-                Following { interval: millis(&mut rng, &[50, 300, 1000]), keep_for: Duration::ZERO };
+            let following = Following {
+                interval: millis(&mut rng, &[50, 300, 1000]),
+                keep_for: Duration::ZERO,
+                assurances: Default::default(),
+            };
             match follow(async { Ok(client) }, &target, following, &progress, confirm).await? {}
         }
         let saved = Run::start(&client, &target, Kind::Single, &progress).await?.back_up().await?;
