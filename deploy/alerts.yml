@@ -116,6 +116,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has had {{ $labels.what }}. Look at its disk."
+      - alert: AnabranchScrubOverdue
+        expr: anabranch_log_scrub_age_seconds > 86400 or anabranch_object_scrub_age_seconds > 60 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has not read all its data back for long, so damage may go unnoticed."
       - alert: AnabranchDiskLostData
         expr: >-
           anabranch_occurrences_total{what="log_server_lineage_broken"} > 0

@@ -12,6 +12,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [ledger-protocol](ledger-protocol.md): four rules that differ from BookKeeper's, and why.
 - [ledger-model](ledger-model.md): what a model of that protocol found.
 - [journal-layout](journal-layout.md): how a log server lays out its disk.
+- [looking-for-damage](looking-for-damage.md): reading journals and objects back, and why an offline backup replaces `salvage`.
 - [room](room.md): one rule for what may enter a log that is filling up.
 - [reads-without-entries](reads-without-entries.md): why only a change takes room in the controller's log.
 - [registry](registry.md): etcd and the embedded registry, and what they cost.

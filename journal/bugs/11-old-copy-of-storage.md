@@ -1,5 +1,7 @@
 # Bug 11: moving the storage as the runbook says loses what was tiered after the copy
 
+[Damage is now looked for](../looking-for-damage.md). An old object that a replica lacks cannot be noticed before the next look, which is under "Not promised".
+
 ## How it showed
 
 The folder was copied, and hosts were restarted on the copy one by one. Each took it. All that had been tiered since the copy was only in the old place.

@@ -26,4 +26,4 @@ Both failed before:
 
 ## Cost, and what is left
 
-- An object that is cut short may go unnoticed while another cannot be read.
+- An object that is cut short may go unnoticed by this check while another cannot be read. [The scrub](../looking-for-damage.md) finds it.

@@ -1,5 +1,7 @@
 # Bug 1391: `salvage` left out commits that were not merged, and exited with 0
 
+**Closed.** [Damage is now looked for](../looking-for-damage.md), and an offline backup has replaced `salvage`. Entries that are lost with all their copies are under "Not promised".
+
 The work on [bug 1260](1260-lost-registry-and-stopped-nodes.md) left it as a lead. It was then shown on real processes.
 
 ## How it showed

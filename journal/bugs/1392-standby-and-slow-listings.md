@@ -1,6 +1,6 @@
 # Bug 1392: a standby that was slow to list its location confirmed backups without their files
 
-**Fixed for locations of up to 5,000 files. For larger ones it is bounded and reported, and stays open.** [Bug 1033](1033-standby-confirms-before-it-lists.md) left it. Reading found the last three forms, and the simulator showed all four.
+**Fixed for locations of up to 5,000 files. For larger ones it is bounded and reported, and [is not promised](../looking-for-damage.md).** [Bug 1033](1033-standby-confirms-before-it-lists.md) left it. Reading found the last three forms, and the simulator showed all four.
 
 ## How it showed
 
@@ -23,7 +23,7 @@ Holding backups back for each listing was rejected, by that arithmetic: a millio
 
 ## Tests
 
-`sim/tests/backups/slow_listings.rs` has one for each form, and all four failed before. `a_standby_with_a_large_location_confirms_no_backup_that_needs_a_lost_file` is expected to fail.
+`sim/tests/backups/slow_listings.rs` has one for each form, and all four failed before. Another checks what a large location's backups say.
 
 ## Cost
 

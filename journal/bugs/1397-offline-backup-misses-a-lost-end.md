@@ -1,5 +1,7 @@
 # Bug 1397: an offline backup did not notice that a journal had lost its end
 
+**Closed.** [Damage is now looked for](../looking-for-damage.md). What is left below takes the loss of two copies of three, and is under "Not promised".
+
 An independent test of the tools for disasters found it, on real processes.
 
 **How it showed.** One server had been down, a second one's folder was missing, and the end of the third's journal was overwritten with zeros or noise. The command succeeded, with 50 or 250 of 300 events. It should refuse once two folders are missing or damaged.

@@ -1,6 +1,6 @@
 # Bug 1398: an unacknowledged snapshot after a hole failed an offline backup
 
-**It is fixed for offline backups, and open for a salvage.** Seed 9 of `offline-pipeline` found it, once other changes had given that seed a new course.
+**It is fixed for offline backups, which [have replaced the salvage](../looking-for-damage.md).** Seed 9 of `offline-pipeline` found it, once other changes had given that seed a new course.
 
 **How it showed.** "entry 91 of log container-0 is missing". That entry had never been acknowledged, and no folder had it. One had entry 92, which was a snapshot.
 
@@ -8,8 +8,6 @@
 
 **Fix.** The run is replayed first. No truncation takes an entry whose events are needed, so a run that needs one from before it is dropped, and the log ends at the hole.
 
-**What is left.** A [salvage](1390-salvage-and-holes.md) still takes such a run, since a takeover cannot decode the state. It then names the log's untiered events as missing, and fails. An offline backup saves them.
-
-**Test.** That seed, which is in `make test`, failed before. `an_offline_backup_ends_at_a_hole_though_an_unacknowledged_snapshot_follows` was written afterwards. Its twin for a salvage is expected to fail.
+**Test.** That seed, which is in `make test`, failed before. `an_offline_backup_ends_at_a_hole_though_an_unacknowledged_snapshot_follows` was written afterwards. Its twin for a salvage was expected to fail, and passes with `--accept-loss`.
 
 **Cost.** By reading, an offline backup replays each such run once more. Running nodes do no more work.

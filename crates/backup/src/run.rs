@@ -64,6 +64,8 @@ pub struct Saved {
     pub copied_bytes: u64,
     /// Each of its files has been seen at the location since then. `None` until a standby has first listed a large location.
     pub files_checked: Option<Timestamp>,
+    /// What an offline backup that accepts a loss has gone on without, for an operator.
+    pub gaps: Vec<String>,
     /// Indexes that this one makes needless.
     pub(crate) superseded: Vec<String>,
 }
@@ -321,6 +323,7 @@ impl Run {
             backup: Backup { name, index },
             copied_bytes,
             files_checked: self.files_checked,
+            gaps: Vec::new(),
             superseded,
         })
     }

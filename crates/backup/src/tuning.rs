@@ -83,3 +83,9 @@ pub const SPARE_LOG_BYTES: u64 = 2 << 30;
 pub const SCRATCH_FILES: u64 = 1024;
 /// An offline backup's nodes share a process, so silence means only that they are busy, and none could replace another.
 pub const PRIVATE_RPC_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How often an offline backup that accepts a loss looks for merges that wait for unreadable pieces.
+pub const UNREADABLE_PIECES_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A search for gaps tells of no progress. One that is slower than this, beyond the backup's patience, counts as stuck.
+pub const SLOWEST_SEARCH_BYTES_PER_S: u64 = 1_000_000;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -12,7 +13,8 @@ use anabranch_platform::Env;
 use anabranch_processes::Process;
 use anabranch_registry::Location;
 use anabranch_wire::calls::log_server::{
-    Append, Entry, Fence, GetReplicaStatus, LogStart, MAX_ENTRY_BYTES, Parts, Read, SpaceClass, Stored, Tail,
+    Append, AwaitScrub, Entry, Fence, GetReplicaStatus, LogStart, MAX_ENTRY_BYTES, Parts, Read, SpaceClass,
+    Stored, Tail, WaitId,
 };
 use anabranch_wire::rpc::{Peer, PeerSettings};
 use bytes::Bytes;
@@ -100,6 +102,13 @@ impl Server {
         for entry in entries {
             assert!(matches!(self.append(entry).await, Stored::Durable(_)));
         }
+    }
+
+    /// What it holds once it has read its journal back, as an operator's wait has it do.
+    async fn scrubbed(&self, wait: u64) -> Vec<Range<Lsn>> {
+        while !self.peer.call(&AwaitScrub(WaitId(wait))).await.unwrap() {}
+        let status = self.peer.call(&GetReplicaStatus::checked(LOG)).await.unwrap();
+        status.held.into_iter().map(|(_, run)| run).collect()
     }
 
     async fn read_from(&self, first: u64) -> Vec<Entry> {
@@ -225,8 +234,7 @@ async fn a_server_whose_files_are_taken_from_under_it_claims_no_copy_and_stops()
 
 /// Each file keeps its number and its length. The server may write to its journal again before it looks.
 #[tokio::test]
-async fn a_server_whose_files_get_old_contents_claims_no_copy_and_stops() {
-    let census = GetReplicaStatus { checks_files: true, ..GetReplicaStatus::of(LOG) };
+async fn a_server_whose_files_get_old_contents_claims_only_what_is_left_and_has_that_after_a_restart() {
     for (restarts_first, writes_again) in [(false, false), (false, true), (true, false), (true, true)] {
         let cluster = Cluster::start().await;
         let mut server = cluster.log_server().await;
@@ -237,49 +245,57 @@ async fn a_server_whose_files_get_old_contents_claims_no_copy_and_stops() {
             drop(server);
             server = cluster.log_server().await;
         }
-        assert_eq!(server.peer.call(&census).await.unwrap().held, [(LEDGER, Lsn(0)..Lsn(2))]);
+        assert_eq!(server.scrubbed(1).await, [Lsn(0)..Lsn(2)]);
         server.process.freeze().unwrap();
         for (path, contents) in old {
             fs::File::options().write(true).open(path).unwrap().write_all_at(&contents, 0).unwrap();
         }
         server.process.resume().unwrap();
-        if writes_again {
-            server.try_append(&entry(2, 100)).await.ok();
+        let mut left = vec![Lsn(0)..Lsn(1)];
+        if writes_again && matches!(server.append(&entry(2, 100)).await, Stored::Durable(_)) {
+            left.push(Lsn(2)..Lsn(3));
         }
-        assert!(server.peer.call(&census).await.is_err(), "it still claims its copy");
-        assert!(!server.process.wait().unwrap().success());
+        assert_eq!(server.scrubbed(2).await, left);
+        drop(server);
+        assert_eq!(cluster.log_server().await.tail.held, left);
     }
+}
+
+/// Puts zeros over the beginning of the journal, up to the first byte of its first entry.
+fn overwrite_the_first_entry(cluster: &Cluster) {
+    let head = entry(0, 100).head;
+    let within = |bytes: &[u8]| bytes.windows(head.len()).position(|window| window == head);
+    let (path, at) =
+        cluster.files().into_iter().find_map(|(path, bytes)| Some((path, within(&bytes)?))).unwrap();
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&vec![0; at + 1], 0).unwrap();
 }
 
 /// A copy begins at the start of a file, so one that is interrupted spares the latest entries.
 #[tokio::test]
-async fn a_server_whose_journal_gets_old_contents_only_in_part_claims_no_copy_and_stops() {
-    let census = GetReplicaStatus { checks_files: true, ..GetReplicaStatus::of(LOG) };
+async fn a_server_whose_journal_gets_old_contents_only_in_part_claims_only_what_is_left() {
     for writes_again in [false, true] {
         let cluster = Cluster::start().await;
-        let mut server = cluster.log_server().await;
-        server.store(&[entry(0, 100)]).await;
-        let old = cluster.files();
-        for lsn in 1..4 {
+        let server = cluster.log_server().await;
+        for lsn in 0..4 {
             server.store(&[entry(lsn, 100)]).await;
-            server.peer.call(&census).await.unwrap();
+            assert_eq!(server.scrubbed(lsn).await, [Lsn(0)..Lsn(lsn + 1)]);
         }
-        for (path, old) in old.into_iter().filter(|(path, _)| path.to_string_lossy().contains("journal-")) {
-            let Some(at) = fs::read(&path).unwrap().iter().zip(&old).position(|(a, b)| a != b) else {
-                continue;
-            };
-            let file = fs::File::options().write(true).open(&path).unwrap();
-            let modified = || file.metadata().unwrap().modified().unwrap();
-            // The file system's clock may not have ticked since the server's last write.
-            let before = modified();
-            while modified() == before {
-                file.write_all_at(&old[..=at], 0).unwrap();
-            }
-        }
-        if writes_again {
-            server.try_append(&entry(4, 100)).await.ok();
-        }
-        assert!(server.peer.call(&census).await.is_err(), "it still claims its copy");
-        assert!(!server.process.wait().unwrap().success());
+        overwrite_the_first_entry(&cluster);
+        let is_stored = writes_again && matches!(server.append(&entry(4, 100)).await, Stored::Durable(_));
+        assert_eq!(server.scrubbed(4).await, [Lsn(1)..Lsn(4 + u64::from(is_stored))]);
     }
+}
+
+#[tokio::test]
+async fn an_overwrite_of_an_early_part_during_a_write_of_its_own_is_noticed() {
+    let cluster = Cluster::start().await;
+    let server = cluster.log_server().await;
+    server.store(&[entry(0, 100), entry(1, 100), entry(2, 100)]).await;
+    let later = Vec::from_iter((3..40).map(|lsn| entry(lsn, 100)));
+    let overwrite = async {
+        tokio::task::yield_now().await;
+        overwrite_the_first_entry(&cluster);
+    };
+    futures::join!(futures::future::join_all(later.iter().map(|it| server.append(it))), overwrite);
+    assert_eq!(server.scrubbed(1).await.first().map(|run| run.start), Some(Lsn(1)), "it goes unnoticed");
 }

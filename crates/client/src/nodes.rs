@@ -8,6 +8,7 @@ use anabranch_wire::calls::control::{
     ChangeNode, GetDrain, GetLogServerRevision, GetPending, GiveUpPieces, NodeChange, NodeRole, Pending,
     RotateKey,
 };
+use anabranch_wire::calls::log_server::WaitId;
 use anabranch_wire::calls::releases::{GetReleases, Releases};
 
 use crate::Client;
@@ -23,7 +24,7 @@ impl Client {
         name: &str,
         progress: impl FnMut(&[String]),
     ) -> Result<()> {
-        let request = GetDrain { role, name: name.parse()? };
+        let request = GetDrain { role, name: name.parse()?, wait: WaitId(self.hosts.env.secret()) };
         self.change_node(role, name, NodeChange::Drain).await?;
         self.follow(|| self.hosts.query(&request), progress).await.map_err(Error::in_doubt)
     }
@@ -47,9 +48,9 @@ impl Client {
     }
 
     /// Waits until so many controllers run, every node that is not drained does its share, and every log has all
-    /// its copies. Then it is safe to restart any one node.
+    /// its copies, which the log servers have read back since this call began. Then it is safe to restart any one node.
     pub async fn wait_until_whole(&self, controllers: u32, progress: impl FnMut(&[String])) -> Result<()> {
-        let request = GetPending { controllers };
+        let request = GetPending { controllers, wait: WaitId(self.hosts.env.secret()) };
         self.follow(|| self.hosts.query(&request), progress).await
     }
 

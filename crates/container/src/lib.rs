@@ -17,6 +17,7 @@ mod page_sorts;
 mod pieces;
 mod read;
 mod receive_batcher;
+mod scrub;
 mod settings;
 mod tiering;
 pub mod tuning;
@@ -130,6 +131,7 @@ pub struct Container {
     /// The controller has sent orders urgently since the collector's round began.
     has_urgent_orders: AtomicBool,
     read_failures: read::failures::ReadFailures,
+    scrubber: scrub::Scrubber,
     object_check: Mutex<ObjectCheck>,
     /// Whether long-term storage has shown that it has the container's objects.
     may_put: watch::Sender<bool>,
@@ -211,6 +213,7 @@ impl Container {
             tiering_error: Mutex::default(),
             collection_error: Mutex::default(),
             read_failures: Default::default(),
+            scrubber: scrub::Scrubber::new(env.now()),
             object_check: Mutex::new(object_check),
             has_urgent_orders: AtomicBool::new(false),
             may_put: watch::Sender::new(false),
@@ -256,6 +259,7 @@ impl Container {
                 self.env.spawn(tiering::gc::collect(this())),
                 self.env.spawn(expiry::expire_marks(this())),
                 self.env.spawn(page_sorts::sort_pages(this())),
+                self.env.spawn(scrub::scrub_objects(this())),
             ]
         });
         let Err(stopped) = self.env.urgent().spawn(this().drive()).await;
@@ -399,7 +403,8 @@ impl Container {
             held_bytes,
             tiering_error: self.tiering_error.lock().clone(),
             collection_error: self.collection_error.lock().clone(),
-            read_error: self.read_failures.reason(self.env.now()),
+            read_error: self.read_failures.reason(self.env.now()).or_else(|| self.scrubber.first_fault()),
+            scrub: self.scrubber.report(self.env.now()),
             object_check: self.object_check.lock().clone(),
             unreadable,
             merges: self.is_read_only.then(|| core.state().merge_progress()),

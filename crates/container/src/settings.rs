@@ -38,6 +38,10 @@ pub struct Settings {
     pub cache_for: Duration,
     /// How often objects that retention has released are deleted.
     pub collect_interval: Duration,
+    /// How fast each container reads its objects back, to look for damage. With 0 it never does.
+    pub scrub_bytes_per_second: u64,
+    /// From the beginning of one such pass to the next, unless a pass takes longer.
+    pub scrub_interval: Duration,
     /// Whether it looks for a copy of its cluster on the same storage. Only the simulator turns this off, to show that an
     /// undetected copy destroys nothing (journal/object-identity.md).
     pub looks_for_copies: bool,
@@ -72,6 +76,8 @@ impl Default for Settings {
             page_extents: 256,
             cache_for: Duration::from_secs(15),
             collect_interval: Duration::from_secs(5),
+            scrub_bytes_per_second: 4_000_000,
+            scrub_interval: Duration::from_secs(86_400),
             looks_for_copies: true,
             accepts_moved_log_servers: false,
             marks_for: Duration::from_secs(3600),

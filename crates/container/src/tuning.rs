@@ -241,3 +241,15 @@ pub(crate) const BACKUP_REPLY_BYTES: u64 = 2 << 20;
 /// Each hole among a stream's objects takes room in snapshots and manifests. So the fewest objects that are worth a new one double
 /// with every so many holes of the stream, or of the container.
 pub(crate) const HOLES_PER_DOUBLING: (usize, usize) = (128, 1024);
+
+/// A new owner has enough to do, and has just looked for its objects.
+pub const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(600);
+
+/// Storage charges for requests too. At the default rate a scrub makes at most one a second.
+pub const LEAST_SCRUB_CHARGE_BYTES: u64 = 4_000_000;
+
+/// A read that takes longer counts as failed, so that one object which hangs does not end the scrub.
+pub const SCRUB_READ_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Before a scrub tries an object again, or looks whether writers are still being slowed.
+pub const SCRUB_RETRY_PAUSE: Duration = Duration::from_secs(30);

@@ -17,6 +17,8 @@ const HELD: Metric = Metric::new(
     "held_bytes",
     "In objects that nothing needs, and that are kept until the storage is claimed",
 );
+const UNSCRUBBED: Metric =
+    Metric::new("object_scrub_age_seconds", "How long ago the last whole read of its objects began");
 const THROTTLED: Metric = Metric::new("throttled", "1 while writers are being slowed for lack of room");
 
 /// A host is ready once it knows where every container is, and serves all of its own, unless it is drained.
@@ -39,6 +41,7 @@ pub fn health_report(report: &HostReport, is_drained: bool) -> HealthReport {
             BYTES.is(container.appended.bytes),
             BACKLOG.is(container.backlog_bytes),
             HELD.is(container.held_bytes),
+            UNSCRUBBED.is(container.scrub.unchecked_for().as_secs()),
             THROTTLED.is(container.throttled),
         ];
         readings.map(|reading| reading.of("log", LogId::Container(container.container)))

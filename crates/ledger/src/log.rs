@@ -9,7 +9,6 @@ use anabranch_registry::records::{Ledger, LogRecord, Salvage};
 use anabranch_wire::calls::log_server::{ENTRY_CHARGE_BYTES, SpaceClass};
 use anabranch_wire::calls::orders::RecentLeaders;
 use bytes::Bytes;
-use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -18,8 +17,8 @@ use crate::shared::{Progress, Shared};
 use crate::takeover::Opened;
 use crate::window::Window;
 use crate::{
-    Confirmation, IfMissing, LogClient, LogReader, Stopped, Wait, confirmation, maintenance, repair,
-    replicator, roll, salvage, takeover,
+    Confirmation, IfMissing, LogClient, LogReader, Stopped, Wait, confirmation, maintenance, read_only,
+    repair, replicator, roll, takeover,
 };
 
 /// Between surveys, a snapshot may grow by one part in this many of a server's budget.
@@ -46,12 +45,9 @@ impl Log {
         if_missing: IfMissing,
         waiting: &(dyn Fn(Wait) + Sync),
     ) -> Result<Self, Stopped> {
-        let (mut ownership, salvage) = futures::try_join!(
-            Ownership::claim(client, id, epoch, if_missing, waiting),
-            client.find_salvage().err_into()
-        )?;
+        let mut ownership = Ownership::claim(client, id, epoch, if_missing, waiting).await?;
         let Opened { answers, salvage, tenure } =
-            takeover::open_next_ledger(client, id, &mut ownership, salvage.is_some(), waiting).await?;
+            takeover::open_next_ledger(client, id, &mut ownership, waiting).await?;
         let record = Arc::new(ownership.record().clone());
         let ledger: &Ledger = record.ledgers.last().expect("a ledger was just opened");
         let rooms = ledger.members.iter().map(|member| answers[&member.server].room).collect();
@@ -260,7 +256,7 @@ async fn run(shared: Arc<Shared>, replicators: Vec<Task>) {
     let stopped = tokio::select! {
         biased;
         () = shared.halted.notified() => return,
-        stopped = salvage::stop_when_declared(&shared) => stopped,
+        stopped = read_only::stop_when_declared(&shared) => stopped,
         Err(stopped) = roll::keep_best_servers(&shared, replicators) => stopped,
         Err(stopped) = maintenance::write_truncations(&shared) => stopped,
         Err(stopped) = maintenance::survey_servers(&shared) => stopped,

@@ -4,13 +4,11 @@
 //! stops for good.
 
 use anabranch_model::{BootId, Error, LedgerNumber, LogId, OwnerEpoch};
-use anabranch_registry::records::{LogRecord, Owner, Salvage, stale_registry};
+use anabranch_registry::records::{LogRecord, Owner, stale_registry};
 use anabranch_registry::{Registry, Revision, Swap, Versioned};
 
 use crate::{LogClient, Wait};
 
-/// No owner of a sound cluster counts so far.
-const LEDGERS_BEFORE_SALVAGE: u32 = 1 << 31;
 /// An owner counts its ledgers from a random number below this. Two histories that go on from one snapshot use the same
 /// epochs, and must not take each other's entries for their own.
 const FIRST_COUNTS: u32 = 1 << 30;
@@ -88,17 +86,6 @@ impl Ownership {
         &self.record
     }
 
-    /// A stale registry lets an epoch be claimed again, whose first owner's ledgers are still on the servers.
-    pub fn avoid_lost_ledgers(&mut self) {
-        self.ledger_count |= LEDGERS_BEFORE_SALVAGE;
-    }
-
-    /// Whether an earlier owner has already taken the log over in a read-only cluster.
-    pub fn has_been_salvaged(&self) -> bool {
-        let is_salvaged = |it: LedgerNumber| it > LedgerNumber::new(it.owner(), LEDGERS_BEFORE_SALVAGE);
-        self.record.ledgers.last().is_some_and(|open| is_salvaged(open.number))
-    }
-
     /// A number that no other owner can use. One that lost a roll to a takeover has left entries under its own.
     pub fn next_ledger_number(&mut self) -> LedgerNumber {
         self.ledger_count += 1;
@@ -134,13 +121,13 @@ fn has_ledger(record: Option<&Versioned<LogRecord>>) -> bool {
     record.is_some_and(|it| !it.value.ledgers.is_empty())
 }
 
-/// Makes the cluster read-only, unless the ledger is only the controller's first and has yet to be put in place.
+/// Never ends, unless the ledger is only the controller's first and has yet to be put in place.
 async fn on_missing_log(
     client: &LogClient,
     log: LogId,
     waiting: &(dyn Fn(Wait) + Sync),
 ) -> Result<Option<Versioned<LogRecord>>, Error> {
-    let LogClient { env, registry, .. } = client;
+    let registry = &client.registry;
     if registry.find_cluster().await?.is_none() {
         waiting(Wait::Init);
     }
@@ -149,11 +136,9 @@ async fn on_missing_log(
         return Err(Error::WrongCluster { what: "the registry".into(), found, expected: client.cluster });
     }
     let record = registry.get_patiently::<LogRecord>(&log).await?;
-    if !has_ledger(record.as_ref()) && client.find_salvage().await?.is_none() {
-        let evidence = format!("log {log} has gone back: it has begun, but the registry has no ledger of it");
-        tracing::error!("the cluster can only be read from now on: {evidence}");
-        env.count("logs_out_of_step");
-        Salvage { evidence, may_deliver_orders: false }.declare(registry).await?;
+    if !has_ledger(record.as_ref()) {
+        let evidence = "it has begun, but the registry has no ledger of it";
+        client.stop_at_log_that_went_back(log, evidence, waiting).await?;
     }
     Ok(record)
 }

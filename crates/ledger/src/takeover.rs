@@ -26,7 +26,6 @@ use crate::ownership::Ownership;
 use crate::ranges::missing;
 use crate::read::LedgerRead;
 use crate::recovery_timer::RecoveryTimer;
-use crate::rediscover::{Rediscovered, rediscover};
 use crate::settings::quorum;
 use crate::survey::Answers;
 use crate::witnesses::{
@@ -55,17 +54,10 @@ pub(crate) async fn open_next_ledger(
     client: &LogClient,
     log: LogId,
     ownership: &mut Ownership,
-    is_read_only: bool,
     waiting: &(dyn Fn(Wait) + Sync),
 ) -> Result<Opened, Stopped> {
     let record = ownership.record().clone();
     let takeover = Takeover { client, log, epoch: record.owner.epoch, record: &record, waiting };
-    if is_read_only
-        && !ownership.has_been_salvaged()
-        && let Some(found) = rediscover(client, log, &record, waiting).await?
-    {
-        return takeover.open_after(found, ownership).await;
-    }
     let (copies, began) = (client.settings.copies, client.env.now());
     let own = Testimony::known_to(client, &[]);
     let survey = takeover.survey(quorum(copies)).map(Ok);
@@ -79,24 +71,12 @@ pub(crate) async fn open_next_ledger(
     let (members, answers) = takeover.choose_members(recent).await;
     // A stale registry would have the log end where an older ledger did.
     let tenure = own.with_answers(&witnesses.answers);
-    let ((), mut salvage, ()) = futures::try_join!(
+    let ((), salvage, ()) = futures::try_join!(
         client.witnesses.marks.require_current(&client.registry).err_into(),
         client.find_salvage().err_into(),
         takeover.confirm_ownership(&tenure)
     )?;
-    if salvage.is_none() {
-        salvage = takeover.declare_if_ledger_is_lost(first, answers.iter().chain(&witnesses.answers)).await?;
-    }
-    if salvage.is_some() {
-        // The stale registry may have been accepted only while this takeover waited for a witness.
-        if !is_read_only
-            && !ownership.has_been_salvaged()
-            && let Some(found) = rediscover(client, log, &record, waiting).await?
-        {
-            return takeover.open_after(found, ownership).await;
-        }
-        ownership.avoid_lost_ledgers();
-    }
+    takeover.require_no_lost_ledger(first, answers.iter().chain(&witnesses.answers)).await?;
     let known = Testimony::known_to(client, &members);
     let next =
         Ledger { number: ownership.next_ledger_number(), first, copies, members, stand_ins: Vec::new() };
@@ -124,28 +104,6 @@ struct Takeover<'a> {
 }
 
 impl Takeover<'_> {
-    /// Replaces the record's ledgers with those that were `found`, and opens the next.
-    async fn open_after(&self, found: Rediscovered, ownership: &mut Ownership) -> Result<Opened, Stopped> {
-        let Rediscovered { mut ledgers, checkpoint, end } = found;
-        // Ledgers' numbers must rise, so it takes an owner that is later than those which the registry has lost.
-        let lost = ledgers.last().expect("a checkpoint was found in one").number.owner();
-        if lost > self.epoch {
-            ownership.update(|record| record.owner.epoch = lost).await?;
-            return Err(Stopped::Superseded(lost));
-        }
-        let ((members, answers), copies) = (self.choose_members(None).await, self.client.settings.copies);
-        ownership.avoid_lost_ledgers();
-        let number = ownership.next_ledger_number();
-        ledgers.push(Ledger { number, first: end, copies, members, stand_ins: Vec::new() });
-        let replace = |record: &mut LogRecord| {
-            (record.start, record.checkpoint, record.ledgers) = (ledgers[0].first, checkpoint, ledgers);
-        };
-        ownership.update(replace).await?;
-        tracing::warn!(log = %self.log, "the log went on after the registry's time, and has been found again");
-        self.client.env.count("log_rediscovered");
-        Ok(Opened { answers, salvage: self.client.find_salvage().await?, tenure: Testimony::default() })
-    }
-
     /// Gives the open ledger's end, once all before it is on a quorum, and the stand-ins that it took.
     async fn settle(&self, witnesses: &mut Heard) -> Result<(Lsn, Vec<NodeName>), Stopped> {
         let Some(ledger) = self.record.ledgers.last() else { return Ok((Lsn(0), Vec::new())) };
@@ -232,27 +190,22 @@ impl Takeover<'_> {
         confirm_ownership(self.client, self.log, self.epoch, open, || tenure.clone(), self.waiting).await
     }
 
-    /// Makes the cluster read-only if the log went on past `end`, in a ledger that the registry has lost.
-    async fn declare_if_ledger_is_lost<'a>(
+    /// Never ends if the log went on past `end`, in a ledger that the registry has lost.
+    async fn require_no_lost_ledger<'a>(
         &self,
         end: Lsn,
         answers: impl Iterator<Item = (&'a NodeName, &'a ReplicaStatus)>,
-    ) -> Result<Option<Salvage>> {
-        let LogClient { env, registry, .. } = self.client;
+    ) -> Result<()> {
         let open = self.record.ledgers.last();
         let evidence = find_lost_ledger(open, end, self.epoch, answers);
-        let Some(evidence) = evidence.filter(|_| self.needs_witnesses()) else { return Ok(None) };
+        let Some(evidence) = evidence.filter(|_| self.needs_witnesses()) else { return Ok(()) };
         // The entries may then have been lost with disks that an operator has given up.
         if let Some(open) = open
-            && !lost_members(registry, self.log, open).await?.is_empty()
+            && !lost_members(&self.client.registry, self.log, open).await?.is_empty()
         {
-            return Ok(None);
+            return Ok(());
         }
-        let evidence = format!("log {} has gone back: {evidence}", self.log);
-        tracing::error!("the cluster can only be read from now on: {evidence}");
-        env.count("logs_out_of_step");
-        Salvage { evidence, may_deliver_orders: false }.declare(registry).await?;
-        self.client.find_salvage().await
+        self.client.stop_at_log_that_went_back(self.log, &evidence, self.waiting).await
     }
 
     async fn fence(

@@ -23,8 +23,8 @@ pub enum Wait {
     Init,
     /// Earlier entries cannot be read.
     Unreadable(Error),
-    /// In a read-only cluster, the log is being rebuilt from its servers, and this is lacking.
-    Salvage(String),
+    /// The log has gone on in ledgers that the registry lacks, as this shows.
+    GoneBack(String),
 }
 
 impl Wait {
@@ -57,7 +57,9 @@ impl fmt::Display for Wait {
             }
             Self::Init => return write!(f, "an operator: {AWAITING_INIT}"),
             Self::Unreadable(error) => return error.fmt(f),
-            Self::Salvage(lacking) => return f.write_str(lacking),
+            Self::GoneBack(evidence) => {
+                return write!(f, "an operator: {evidence}. See \"A read-only cluster\" in the runbook");
+            }
         };
         write!(
             f,

@@ -289,8 +289,7 @@ async fn await_enough_servers(
                 let is_doubted = |it: &NodeName| doubted.contains(it) && roster.contains_key(it);
                 awaited = silent.into_iter().filter(|it| awaited.contains(it) || is_doubted(it)).collect();
             }
-            // A cluster that can only be read is known to have a stale registry.
-            if (awaited.is_empty() && !heard.is_empty()) || client.find_salvage().await?.is_some() {
+            if awaited.is_empty() && !heard.is_empty() {
                 return Ok(heard);
             }
             // Every other server has been asked for a witness, so only a node that reaches that one could do better.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use anabranch_model::{BootId, ClusterId, Error, Lineage, LogId, Result};
 use anabranch_platform::{Disk, Env, Listener};
-use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, Salvage, stale_registry};
+use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, stale_registry};
 use anabranch_registry::{MarkHistory, Marks, Registry, Swap, Versioned};
 use anabranch_wire::calls::log_server::{ConfirmedMarks, Identity, MarkNumber};
 
@@ -88,8 +88,8 @@ pub async fn boot(
         futures::try_join!(Marks::read(registry), MarkHistory::read(registry, &settings.name))?;
     found_mark.iter().for_each(|mark| history.add(mark));
     let at_boot = AtBoot { incarnations };
-    accept_if_told(marks.require(&settings.name, stored.confirmed), registry, settings).await?;
-    accept_if_told(require_same_history(&mut stored, &manifest, &history), registry, settings).await?;
+    marks.require(&settings.name, stored.confirmed)?;
+    require_same_history(&mut stored, &manifest, &history)?;
     if let Some(cluster) = cluster
         && found_mark.is_some_and(|mark| !manifest.boots.contains(&mark.identity.boot))
     {
@@ -103,7 +103,7 @@ pub async fn boot(
     let mut logs = Vec::new();
     for (log, Versioned { value: record, .. }) in registry.list_patiently::<LogRecord>().await?.entries {
         let (log, start) = (log.parse::<LogId>()?, record.log_start());
-        accept_if_told(require_known_ledgers(&mut recovered.index, log, &record), registry, settings).await?;
+        require_known_ledgers(&mut recovered.index, log, &record)?;
         recovered.index.log(log).truncate(start);
         recovered.journal.files.truncate(log, start);
         logs.push((log, record.snapshot_bytes, record.deletions));
@@ -174,19 +174,6 @@ fn require_no_foreign_ledger(index: &mut Index, log: LogId, record: &LogRecord) 
             )));
         }
     }
-    Ok(())
-}
-
-/// A server goes on from a stale registry only if that says that the cluster is read-only. It says so first, if told to.
-async fn accept_if_told(is_current: Result<()>, registry: &Registry, settings: &Settings) -> Result<()> {
-    let Err(stale) = is_current else { return Ok(()) };
-    if settings.accepts_stale_registry {
-        let evidence = format!("log server {} was told to accept a stale registry", settings.name);
-        Salvage { evidence, may_deliver_orders: true }.declare(registry).await?;
-    } else if registry.get_patiently::<Salvage>(Salvage::KEY).await?.is_none() {
-        return Err(stale);
-    }
-    tracing::warn!("starting all the same, in a cluster that can only be read: {stale}");
     Ok(())
 }
 

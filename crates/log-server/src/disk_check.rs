@@ -30,7 +30,7 @@ impl WriteCount {
     }
 
     /// Waits for any write that is under way, and so many `more`.
-    fn wait(&self, more: u64) -> impl Future<Output = ()> {
+    pub fn wait(&self, more: u64) -> impl Future<Output = ()> + use<> {
         let (wanted, mut counts) = (self.0.borrow().begun + more, self.0.subscribe());
         async move { drop(counts.wait_for(|it| it.finished >= wanted).await.expect("this holds the sender")) }
     }

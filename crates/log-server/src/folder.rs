@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anabranch_model::{Error, Result};
 use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Env};
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::journal::{Manifest, Slot};
@@ -148,9 +149,15 @@ impl FoundManifests {
     }
 }
 
+#[derive(Clone)]
 pub struct Manifests([Arc<dyn DiskFile>; 2]);
 
 impl Manifests {
+    pub async fn both_begin_with(&self, manifest: &[u8]) -> bool {
+        let reads = join_all(self.0.iter().map(|file| file.read(0, manifest.len()))).await;
+        reads.into_iter().all(|read| read.is_ok_and(|it| it == manifest))
+    }
+
     /// One after the other, so that a crash tears at most one. Both, so that damage to one loses nothing.
     pub async fn write(&self, mut manifest: AlignedBuffer) -> io::Result<()> {
         for file in &self.0 {

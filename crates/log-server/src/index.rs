@@ -50,6 +50,11 @@ impl Ledger {
         numbered.map_while(|((lsn, entry), expected)| (lsn.0 == expected).then_some(entry))
     }
 
+    /// Those of these entries that are held.
+    pub fn among(&self, entries: Range<Lsn>) -> impl Iterator<Item = &Located> {
+        self.entries.range(entries).map(|(_, entry)| entry)
+    }
+
     fn forget(&mut self, entries: Range<Lsn>) {
         if !entries.is_empty() {
             self.accepted.remove(entries.clone());

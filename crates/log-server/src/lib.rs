@@ -7,6 +7,7 @@
 //! | decides, without I/O | `store`, on top of `index`, `budget` and `journal` |
 //! | starts | `boot`, `first_start`, `folder`, `recovery`, `mark` |
 //! | serves | `server`, `queue`, `writer`, `sync_group`, `rate_limit`, `reader`, `marking`, `compaction` |
+//! | looks for damage | `scrub`, `disk_check` |
 
 mod boot;
 mod budget;
@@ -32,6 +33,7 @@ mod reader;
 mod recency;
 mod recovery;
 mod rejoin;
+mod scrub;
 mod server;
 mod settings;
 mod store;

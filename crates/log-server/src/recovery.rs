@@ -9,7 +9,7 @@
 //! | a bad last batch that starts before the mark | damage, since the mark says that it was durable |
 //! | any other bad last batch | torn, and never acknowledged; the next batch overwrites it |
 //!
-//! The entries of a full file are checked only when they are read. Damage stays on the disk after a repair, so it is new
+//! The entries of a full file are checked only when they are read, as `scrub` does. Damage stays on the disk after a repair, so it is new
 //! only if it reaches past the beginning of the lineage.
 
 use std::io;
@@ -154,7 +154,7 @@ impl Contents {
     }
 }
 
-fn decode_summary(bytes: &[u8], summary: Summary) -> Option<Vec<Record>> {
+pub fn decode_summary(bytes: &[u8], summary: Summary) -> Option<Vec<Record>> {
     (Checksum::of(bytes) == summary.checksum).then(|| codec::decode(bytes).ok())?
 }
 

@@ -28,8 +28,10 @@ use crate::marking::{note_marks, remember_marks, require_current_registry};
 use crate::membership::AskingOtherServers;
 use crate::queue::{Queue, Writer};
 use crate::recency::Contacts;
+use crate::scrub::{Scrubber, scrub_journal};
 use crate::store::{Store, Write};
 use crate::sync_group::SyncGroup;
+use crate::tuning::SCRUB_ANSWER_TIMEOUT;
 use crate::{Settings, reader, writer};
 
 const LAST_MARK_PATIENCE: Duration = Duration::from_secs(2);
@@ -39,6 +41,8 @@ const READS_AT_ONCE: usize = 8;
 
 const FREE: Metric = Metric::new("log_free_bytes", "The room that is left for events in the journal");
 const ROOM: Metric = Metric::new("log_room_bytes", "The room for events in an empty journal");
+const UNSCRUBBED: Metric =
+    Metric::new("log_scrub_age_seconds", "How long ago the last whole read of the journal began");
 
 /// Starts a log server, and serves until something stops it.
 pub async fn run(
@@ -96,6 +100,7 @@ impl LogServer {
                 surveyed: BTreeSet::new(),
             }),
             failed_reads: Mutex::default(),
+            scrubber: Scrubber::new(env.now()),
             job_queued: Notify::new(),
             file_wanted: Notify::new(),
             compaction_wanted: Notify::new(),
@@ -112,8 +117,11 @@ impl LogServer {
         });
         let examined = Arc::downgrade(&shared);
         env.metrics().examine_with(move || {
-            let room = examined.upgrade()?.state.lock().store.room();
-            let readings = vec![FREE.is(room.free_bytes), ROOM.is(room.total_bytes)];
+            let shared = examined.upgrade()?;
+            let (room, age) =
+                (shared.state.lock().store.room(), shared.scrubber.report(shared.env.now()).unchecked_for());
+            let readings =
+                vec![FREE.is(room.free_bytes), ROOM.is(room.total_bytes), UNSCRUBBED.is(age.as_secs())];
             Some(HealthReport { readings, ..Default::default() })
         });
         Ok(Self { shared, registry, cluster, name: settings.name, manifests, noted, mark_file })
@@ -137,6 +145,8 @@ impl LogServer {
                 boots.clone(),
             )))
             .serve(move |call| serving.handle(call, &boots, &checked));
+        let (scrubbing, scrubbed) = (shared.clone(), manifests.clone());
+        let _scrub = env.spawn(async move { scrub_journal(&scrubbing, &scrubbed).await });
         // In a task of its own, so that each batch does not also poll all that follows.
         let writes = env.spawn(async move { writer::write_jobs(&writing, &manifests).await });
         let stopping = Notify::new();
@@ -165,6 +175,7 @@ pub(crate) struct Shared {
     pub folder: Folder,
     pub state: Mutex<State>,
     pub failed_reads: Mutex<FailedReads>,
+    pub scrubber: Scrubber,
     pub job_queued: Notify,
     pub file_wanted: Notify,
     pub compaction_wanted: Notify,
@@ -231,8 +242,14 @@ impl Shared {
             LogServerCall::GetReplicaStatus(call) if call.request.checks_files => {
                 self.env.spawn(self.clone().survey_if_sound(call)).detach()
             }
-            LogServerCall::GetReplicaStatus(call) => {
-                self.update(|state| call.responder.reply(&state.survey(&call.request)))
+            LogServerCall::GetReplicaStatus(call) => call.responder.reply(&self.survey(&call.request)),
+            LogServerCall::AwaitScrub(Inbound { request, responder, .. }) => {
+                let this = self.clone();
+                let answer = async move {
+                    let pass = this.env.timeout(SCRUB_ANSWER_TIMEOUT, this.scrubber.await_pass(request.0));
+                    responder.reply(&pass.await.is_some());
+                };
+                self.env.spawn(answer).detach();
             }
             LogServerCall::GetAcknowledged(Inbound { request, responder, .. }) => {
                 responder.reply(&self.state.lock().store.tail(request.log, request.ledger).acknowledged)
@@ -285,7 +302,12 @@ impl Shared {
         let checked = require_sound_disk(&self).await;
         let checked =
             checked.map_err(|error| Error::Unavailable(format!("the disk fails its check: {error}")));
-        call.responder.finish(checked.map(|()| self.update(|state| state.survey(&call.request))));
+        call.responder.finish(checked.map(|()| self.survey(&call.request)));
+    }
+
+    fn survey(&self, request: &GetReplicaStatus) -> ReplicaStatus {
+        let scrub = self.scrubber.report(self.env.now());
+        ReplicaStatus { scrub, ..self.update(|state| state.survey(request)) }
     }
 
     async fn read(self: Arc<Self>, call: Inbound<Read>) {

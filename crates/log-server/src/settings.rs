@@ -20,16 +20,13 @@ pub struct Settings {
     pub file_bytes: Option<u64>,
     /// It does not start unless the budget has room for this many. Under four, truncation might free nothing.
     pub least_files: u64,
-    /// Starts even if the registry has lost writes. That makes the whole cluster read-only, for good.
-    /// So turn it on only to salvage a cluster whose registry is lost (journal/bugs/68-accepted-stale-registry.md).
-    pub accepts_stale_registry: bool,
 }
 
 impl Settings {
     /// With fewer, the reserve has too few whole files to be given back while long-term storage is out.
     pub const LEAST_FILES: u64 = 8;
 
-    /// Its files suit the budget, and it does not accept a stale registry.
+    /// Its files suit the budget.
     pub fn new(name: NodeName, machine: Machine, address: Address, budget_bytes: u64) -> Self {
         Self {
             name,
@@ -40,7 +37,6 @@ impl Settings {
             is_budget_default: false,
             file_bytes: None,
             least_files: Self::LEAST_FILES,
-            accepts_stale_registry: false,
         }
     }
 

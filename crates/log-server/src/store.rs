@@ -1,5 +1,6 @@
 //! Decides what becomes of each write, and what the server says of itself. Nothing here does I/O.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anabranch_model::{BootId, Error, LedgerNumber, LogId, Lsn, OwnerEpoch, Result};
@@ -63,6 +64,9 @@ fn verify(entries: &[EntryInfo], mut body: Bytes) -> Result<Vec<(EntryInfo, Byte
         extra => Err(Error::Malformed(format!("{extra} bytes follow the last entry"))),
     }
 }
+
+/// Where each piece of some held entries begins, and whose it is.
+pub type HeldPieces = BTreeMap<Position, (LogId, LedgerNumber, EntryInfo)>;
 
 pub enum Admission {
     /// It is stored once the journal is durable up to here.
@@ -203,6 +207,7 @@ impl Store {
             fence: log.fence(),
             latest: log.ledgers.last_key_value().map(|(&number, ledger)| (number, ledger.acknowledged)),
             recency: Default::default(),
+            scrub: Default::default(),
             held: ledgers.flat_map(|(&number, ledger)| ledger.held().map(move |run| (number, run))).collect(),
             identity: self.identity,
             room: self.room(),
@@ -220,6 +225,18 @@ impl Store {
         if surplus > 0 {
             self.journal.delete_files(surplus);
         }
+    }
+
+    pub fn pieces_in(&self, turn: Turn) -> HeldPieces {
+        let (geometry, mut pieces) = (self.journal.geometry(), HeldPieces::new());
+        for (log, ledger, pinned) in self.journal.files.get(turn).into_iter().flat_map(File::pinned) {
+            for entry in self.index.ledger(log, ledger).into_iter().flat_map(|it| it.among(pinned.clone())) {
+                let places = entry.extents.iter().map(|extent| extent.start);
+                let here = places.filter(|&place| geometry.turn_and_offset(place).0 == turn);
+                pieces.extend(here.map(|place| (place, (log, ledger, entry.info))));
+            }
+        }
+        pieces
     }
 
     /// See [compaction](crate::compaction).

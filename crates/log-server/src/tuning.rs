@@ -27,3 +27,18 @@ pub const DISK_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Between a start's tries to read the same bytes. Whatever restarts the server rides out a longer fault.
 pub const READ_RETRY_PAUSES: [Duration; 3] =
     [Duration::from_millis(100), Duration::from_secs(1), Duration::from_secs(4)];
+
+/// About a hundredth of what a busy disk writes. A full journal of 16 GB is then read back in about an hour.
+pub const SCRUB_BYTES_PER_S: f64 = 4e6;
+
+/// While an operator waits. It leaves most of a disk to the writes, and reads 16 GB in two minutes.
+pub const HURRIED_SCRUB_BYTES_PER_S: f64 = 128e6;
+
+/// Between passes, so that a server which holds little is mostly idle.
+pub const SCRUB_PAUSE: Duration = Duration::from_secs(30);
+
+/// Before a read that has failed is tried again.
+pub const SCRUB_RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// A caller who waits for a pass is told after this long that it has not ended. Most take less.
+pub const SCRUB_ANSWER_TIMEOUT: Duration = Duration::from_millis(500);

@@ -29,7 +29,7 @@ pub trait Disk: Send + Sync + 'static {
 
     async fn remove(&self, name: &str) -> io::Result<()>;
 
-    /// Fails if someone else has deleted, moved, replaced, shortened or written over a file that this has opened. Reads and writes
+    /// Fails if someone else has deleted, moved, replaced or shortened a file that this has opened. Reads and writes
     /// of such a file go on succeeding, but the next process will not find what they stored.
     async fn require_files_in_place(&self) -> io::Result<()>;
 }
@@ -39,7 +39,8 @@ pub trait DiskFile: Send + Sync + 'static {
     /// Its length when it was opened.
     fn bytes(&self) -> u64;
 
-    /// Reads any range, without waiting for writes. The result is short only where the file ends.
+    /// Reads any range, without waiting for writes, and past the page cache if the file system allows that.
+    /// The result is short only where the file ends.
     async fn read(&self, offset: u64, bytes: usize) -> io::Result<Bytes>;
 
     /// Writes whole blocks, syncs them, and gives the buffer back.

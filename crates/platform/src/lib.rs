@@ -25,7 +25,6 @@ mod lull;
 mod metrics;
 mod movable_socket;
 mod net;
-mod overwrites;
 mod real;
 mod real_datagrams;
 mod real_disk;

@@ -16,7 +16,6 @@ use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
 use crate::buffer::ALIGNMENT_BYTES;
-use crate::overwrites::{OwnWrites, SAMPLE_BYTES};
 use crate::standby_thread::block_briefly;
 use crate::{AlignedBuffer, Disk, DiskFile};
 
@@ -30,11 +29,9 @@ struct Folder {
     /// Holds the lock, which the system releases however the process ends.
     handle: File,
     is_writable: bool,
-    /// Each file as it was when it was last opened, and what has been written to it since.
-    opened: Mutex<BTreeMap<PathBuf, (Metadata, SharedWrites)>>,
+    /// Each file as it was when it was last opened.
+    opened: Mutex<BTreeMap<PathBuf, Metadata>>,
 }
-
-type SharedWrites = Arc<Mutex<OwnWrites>>;
 
 impl RealDisk {
     /// Takes the folder for this process, creating it if need be. The lock is on the folder, and adds no file.
@@ -149,44 +146,21 @@ impl Disk for RealDisk {
 
     async fn require_files_in_place(&self) -> io::Result<()> {
         on_thread(&self.0, |folder| {
-            folder
-                .opened
-                .lock()
-                .iter()
-                .try_for_each(|(path, (was, writes))| require_in_place(path, was, writes))
+            folder.opened.lock().iter().try_for_each(|(path, was)| require_in_place(path, was))
         })
         .await
     }
 }
 
 /// No other file can get the number of one that is open.
-fn require_in_place(path: &Path, was: &Metadata, writes: &Mutex<OwnWrites>) -> io::Result<()> {
+fn require_in_place(path: &Path, was: &Metadata) -> io::Result<()> {
     let fault = match fs::metadata(path) {
         Ok(now) if (now.dev(), now.ino()) != (was.dev(), was.ino()) => "it has been replaced".into(),
         Ok(now) if now.len() < was.len() => "it has been cut short".into(),
-        Ok(_) if is_overwritten(path, writes)? => "it has been written over".into(),
         Ok(_) => return Ok(()),
         Err(error) => error.to_string(),
     };
     Err(io::Error::other(format!("{} is no longer in place: {fault}", path.display())))
-}
-
-/// A read that fails shows nothing, and is tried again at the next check.
-fn is_overwritten(path: &Path, writes: &Mutex<OwnWrites>) -> io::Result<bool> {
-    // Here and in a write, the time is read under the lock, so that it is not from before another write.
-    let Some(samples) = writes.lock().due_samples(fs::metadata(path)?.modified()?) else { return Ok(true) };
-    for &sample in &samples {
-        let mut block = AlignedBuffer::padded(&[0], ALIGNMENT_BYTES);
-        match File::open(path).and_then(uncached).and_then(|file| file.read_at(&mut block, sample.offset)) {
-            Ok(_) if block[..SAMPLE_BYTES] != sample.bytes && writes.lock().still_expects(sample) => {
-                return Ok(true);
-            }
-            Ok(_) => {}
-            Err(_) => return Ok(false),
-        }
-    }
-    writes.lock().note_checked(&samples);
-    Ok(false)
 }
 
 fn uncached(file: File) -> io::Result<File> {
@@ -204,7 +178,6 @@ struct RealFile {
 
 struct OpenFile {
     file: File,
-    writes: SharedWrites,
     /// The folder stays locked until the last write has returned.
     folder: Arc<Folder>,
 }
@@ -214,9 +187,8 @@ impl RealFile {
         let file = uncached(file)?;
         // By its path, as it will be compared. Layered file systems may name an open file otherwise.
         let (bytes, found) = (file.metadata()?.len(), fs::metadata(&path)?);
-        let writes = Arc::new(Mutex::new(OwnWrites::new(found.modified()?)));
-        folder.opened.lock().insert(path, (found, writes.clone()));
-        Ok(Arc::new(Self { open: Arc::new(OpenFile { file, writes, folder: folder.clone() }), bytes }))
+        folder.opened.lock().insert(path, found);
+        Ok(Arc::new(Self { open: Arc::new(OpenFile { file, folder: folder.clone() }), bytes }))
     }
 }
 
@@ -249,12 +221,8 @@ impl DiskFile for RealFile {
     async fn write_synced(&self, offset: u64, buffer: AlignedBuffer) -> io::Result<AlignedBuffer> {
         let (open, is_brief) = (self.open.clone(), buffer.len() <= MAX_BRIEF_WRITE_BYTES);
         let write = move || {
-            let modified = || open.file.metadata()?.modified();
-            open.writes.lock().begin_write(offset, buffer.len(), modified()?);
             open.file.write_all_at(&buffer, offset)?;
             open.file.sync_data()?;
-            // Some file systems set the time only as they sync.
-            open.writes.lock().end_write(offset, &buffer, modified()?);
             Ok(buffer)
         };
         if is_brief { block_briefly(write).await? } else { tokio::task::spawn_blocking(write).await? }

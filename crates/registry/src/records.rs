@@ -307,8 +307,8 @@ impl Salvage {
 
     pub fn refusal() -> Error {
         Error::Invalid(
-            "the cluster is read-only, since its logs may have gone back in time; copy its events to a new cluster \
-             with `anabranch salvage`, as \"Salvaging a cluster\" in the runbook says"
+            "the cluster is read-only, since its logs may have gone back in time; move it to a new cluster \
+             with `anabranch backup offline`, as \"A read-only cluster\" in the runbook says"
                 .into(),
         )
     }

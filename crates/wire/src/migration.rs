@@ -36,6 +36,14 @@ pub struct EventSample {
 /// Since release 0.3.0.
 fn changes() -> Changes {
     Changes::since(include_str!("../../../formats/released/protocol-20.schema"))
+        .added("ContainerReport", "scrub")
+        .dispensable("ContainerReport", "scrub")
+        .added("LogServerStatus", "scrub")
+        .dispensable("LogServerStatus", "scrub")
+        .added("GetPending", "wait")
+        .dispensable("GetPending", "wait")
+        .added("GetDrain", "wait")
+        .dispensable("GetDrain", "wait")
         // Only nodes send these.
         .ignores("Beacon")
         .added("CreateStream", "partitions")

@@ -373,7 +373,7 @@ impl<'a> Scene<'a> {
             5 => drop(caller.call(GetSegments { stream, through: epoch }).await),
             6 => {
                 caller.call(GetStatus).await;
-                caller.call(GetPending { controllers: 1 }).await;
+                caller.call(GetPending { controllers: 1, wait: Default::default() }).await;
                 let (role, name) =
                     caller.dice.pick(&[(NodeRole::Host, "host-0"), (NodeRole::LogServer, "log-0")]);
                 // A removed node is to be stopped, and nothing here would start another.

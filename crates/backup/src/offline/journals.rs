@@ -4,10 +4,11 @@
 //! have every such entry that its log still needs. An entry that was never acknowledged is kept too, as a takeover may keep it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use anabranch_host::oldest_needed_entry;
-use anabranch_ledger::{Entry, IfMissing, Import, LastSnapshot, Lines, Log, LogClient, Stretch};
+use anabranch_ledger::{Entry, IfMissing, Import, LastRun, Lines, Log, LogClient, Stretch};
 use anabranch_log_server::OfflineJournal;
 use anabranch_model::{ClusterId, ContainerId, Error, LedgerNumber, LogId, Lsn, OwnerEpoch, Result};
 use anabranch_platform::{Disk, Env};
@@ -15,6 +16,7 @@ use anabranch_registry::records::LEAST_QUORUM;
 use anabranch_wire::calls::log_server::EntryInfo;
 use futures::future::join_all;
 
+use super::gaps::Gaps;
 use crate::progress::Progress;
 use crate::tuning::{ENTRIES_READ_AT_ONCE, UNSTORED_MARKS};
 
@@ -36,6 +38,27 @@ struct FoundLog {
 impl FoundLog {
     fn held(&self) -> impl Iterator<Item = Stretch> {
         self.entries.keys().map(|&(owner, lsn)| (LedgerNumber::new(owner, 0), lsn..lsn.next()))
+    }
+
+    /// The last owner, and the entry before which all are known to have been acknowledged.
+    fn last_owner(&self) -> (OwnerEpoch, Lsn) {
+        let (&owner, &acknowledged) = self.acknowledged.last_key_value().expect("it was found by a ledger");
+        (owner, acknowledged)
+    }
+
+    /// Forgets all from `end` on. If that is all of an owner's, nothing shows where its takeover ended the log. So the one
+    /// before keeps only what it knew to be acknowledged.
+    fn cut_at(&mut self, mut end: Lsn) {
+        loop {
+            self.entries.retain(|&(_, lsn), _| lsn < end);
+            let (owner, _) = self.last_owner();
+            if self.acknowledged.len() == 1 || self.entries.keys().any(|(of, _)| *of == owner) {
+                break;
+            }
+            self.acknowledged.pop_last();
+            end = end.min(self.last_owner().1);
+        }
+        self.acknowledged.values_mut().for_each(|it| *it = end.min(*it));
     }
 
     fn copies(&self, line: &[Stretch]) -> Vec<&Copies> {
@@ -120,8 +143,13 @@ impl Journals {
     }
 
     /// Gives the containers, each of which then has a log.
-    pub async fn import_all(self, client: &LogClient, progress: &Progress) -> Result<BTreeSet<ContainerId>> {
-        let epoch = self.import(LogId::Controller, client, progress).await?.next();
+    pub async fn import_all(
+        mut self,
+        client: &LogClient,
+        gaps: &Gaps,
+        progress: &Progress,
+    ) -> Result<BTreeSet<ContainerId>> {
+        let epoch = self.import(LogId::Controller, client, gaps, progress).await?.next();
         let replay = async {
             let log =
                 Log::take_over(client, LogId::Controller, epoch, IfMissing::RegistryIsStale, &drop).await?;
@@ -131,12 +159,12 @@ impl Journals {
             .await
             .map_err(|it| Error::Damaged(format!("the controller's log cannot be replayed: {it}")))?;
         let is_unknown = |log: &&LogId| matches!(log, LogId::Container(it) if !containers.contains(it));
-        if let Some(log) = self.logs.keys().find(is_unknown) {
-            return Err(gap(LogId::Controller, format!("it does not know of log {log}")));
+        for log in self.logs.keys().filter(is_unknown) {
+            gaps.note_in_log(gap(LogId::Controller, format!("it does not know of log {log}")))?;
         }
         for log in containers.iter().copied().map(LogId::Container) {
             if self.logs.contains_key(&log) {
-                self.import(log, client, progress).await?;
+                self.import(log, client, gaps, progress).await?;
             } else {
                 // A container counts as begun before its first entry. If it had accepted any order, the leader finds that.
                 Import::new(client, log, OwnerEpoch(0)).await.finish().await?;
@@ -146,55 +174,86 @@ impl Journals {
     }
 
     /// Gives the epoch of the log's last owner.
-    async fn import(&self, log: LogId, client: &LogClient, progress: &Progress) -> Result<OwnerEpoch> {
-        let found = &self.logs[&log];
-        let (&owner, &acknowledged) = found.acknowledged.last_key_value().expect("it was found by a ledger");
-        let line = self.choose_line(log, Lines::of(found.held(), acknowledged)).await?;
+    async fn import(
+        &mut self,
+        log: LogId,
+        client: &LogClient,
+        gaps: &Gaps,
+        progress: &Progress,
+    ) -> Result<OwnerEpoch> {
+        if gaps.are_accepted() {
+            self.cut_until_replayable(log, gaps, progress).await?;
+        }
+        let ((owner, acknowledged), line) =
+            (self.logs[&log].last_owner(), self.choose_line(log, gaps).await?);
         let line_end = line.last().map_or(Lsn(0), |(_, newest)| newest.end);
         if line_end < acknowledged {
-            return Err(gap(log, format!("it had reached entry {acknowledged}, and no folder goes so far")));
-        }
-        let of_line = found.copies(&line);
-        let (mut import, mut end) = (Import::new(client, log, owner).await, Lsn(0));
-        for batch in of_line.chunks(ENTRIES_READ_AT_ONCE) {
-            // One that is damaged everywhere may have been truncated. If it is needed, its owner finds that.
-            let reads = Vec::from_iter(batch.iter().map(|copies| self.read(log, copies)));
-            let intact = Vec::from_iter(join_all(reads).await.into_iter().flatten());
-            import.add(&intact).await?;
-            end = intact.last().map_or(end, |it| it.info.lsn.next());
-            progress.advance(intact.iter().map(Entry::bytes).sum());
-        }
-        if end < line_end {
-            return Err(gap(log, format!("every copy of entry {end} is damaged")));
-        }
-        let first = import.first();
-        match import.finish().await? {
-            true => Ok(owner),
-            false => Err(gap(
+            gaps.note_in_log(gap(
                 log,
-                format!(
-                    "it has no snapshot after entry {first}, and the one before that is missing or damaged"
-                ),
-            )),
+                format!("it had reached entry {acknowledged}, and no folder goes so far"),
+            ))?;
+        }
+        let mut import = Import::new(client, log, owner).await;
+        for batch in self.logs[&log].copies(&line).chunks(ENTRIES_READ_AT_ONCE) {
+            let intact = self.read_intact(log, batch, progress).await;
+            import.add(&intact).await?;
+        }
+        let Range { start, end } = import.run().entries;
+        if end < line_end {
+            gaps.note_in_log(gap(log, format!("every copy of entry {end} is damaged")))?;
+        }
+        if import.finish().await? { Ok(owner) } else { Err(no_snapshot(log, start)) }
+    }
+
+    /// Gives up the entries after a hole, unless there is a snapshot among them.
+    async fn cut_until_replayable(&mut self, log: LogId, gaps: &Gaps, progress: &Progress) -> Result<()> {
+        loop {
+            let (line, mut run) = (self.choose_line(log, gaps).await?, LastRun::default());
+            for batch in self.logs[&log].copies(&line).chunks(ENTRIES_READ_AT_ONCE) {
+                self.read_intact(log, batch, progress).await.iter().for_each(|entry| run.note(entry));
+            }
+            if run.checkpoint().is_some() {
+                return Ok(());
+            }
+            let (hole, found) = (no_snapshot(log, run.entries.start), self.logs.entry(log).or_default());
+            found.cut_at(run.entries.start);
+            // Nothing else names the streams.
+            if log == LogId::Controller && found.entries.is_empty() {
+                return Err(hole);
+            }
+            gaps.note_in_log(hole)?;
         }
     }
 
-    async fn choose_line(&self, log: LogId, Lines { detached, attached }: Lines) -> Result<Vec<Stretch>> {
+    /// One that is damaged everywhere may have been truncated. If it is needed, its owner finds that.
+    async fn read_intact(&self, log: LogId, entries: &[&Copies], progress: &Progress) -> Vec<Entry> {
+        let reads = Vec::from_iter(entries.iter().map(|copies| self.read(log, copies)));
+        let intact = Vec::from_iter(join_all(reads).await.into_iter().flatten());
+        progress.advance(intact.iter().map(Entry::bytes).sum());
+        intact
+    }
+
+    async fn choose_line(&self, log: LogId, gaps: &Gaps) -> Result<Vec<Stretch>> {
+        let found = &self.logs[&log];
+        let Lines { detached, attached } = Lines::of(found.held(), found.last_owner().1);
         for line in detached {
-            let (mut snapshot, mut entries, first) = (LastSnapshot::default(), Vec::new(), line[0].1.start);
-            for copies in self.logs[&log].copies(&line) {
-                let damaged = || gap(log, format!("every copy of entry {} is damaged", copies.info.lsn));
-                let entry = self.read(log, copies).await.ok_or_else(damaged)?;
-                snapshot.note(entry.info.lsn, &entry.head);
-                entries.push(entry);
+            let (mut run, mut entries) = (LastRun::default(), Vec::new());
+            for copies in found.copies(&line) {
+                match self.read(log, copies).await {
+                    Some(entry) => entries.push(entry),
+                    None => gaps.note_in_log(gap(
+                        log,
+                        format!("every copy of entry {} is damaged", copies.info.lsn),
+                    ))?,
+                }
             }
-            let Some(checkpoint) = snapshot.start() else { continue };
+            entries.iter().for_each(|entry| run.note(entry));
+            let (first, Some(checkpoint)) = (run.entries.start, run.snapshot) else { continue };
+            entries.retain(|entry| entry.info.lsn >= checkpoint);
             let needed = match log {
                 LogId::Controller => None,
-                LogId::Container(_) => {
-                    oldest_needed_entry(&self.env, &entries[(checkpoint - first) as usize..])
-                        .map_err(|it| Error::Damaged(format!("log {log} cannot be replayed: {it}")))?
-                }
+                LogId::Container(_) => oldest_needed_entry(&self.env, &entries)
+                    .map_err(|it| Error::Damaged(format!("log {log} cannot be replayed: {it}")))?,
             };
             // No truncation takes events that are needed, so otherwise this snapshot was never acknowledged.
             if needed.is_none_or(|it| it >= first) {
@@ -243,6 +302,10 @@ fn find_logs(journals: &[OfflineJournal]) -> Result<BTreeMap<LogId, FoundLog>> {
         }
     }
     Ok(logs)
+}
+
+fn no_snapshot(log: LogId, first: Lsn) -> Error {
+    gap(log, format!("it has no snapshot after entry {first}, and the one before that is missing or damaged"))
 }
 
 fn gap(log: LogId, evidence: impl std::fmt::Display) -> Error {

@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use super::gaps::Gaps;
 use crate::target::Target;
 
 pub struct Overlay {
@@ -21,6 +22,7 @@ pub struct Overlay {
     scratch: Arc<dyn LongTerm>,
     /// Those that have been put or deleted.
     changed: Mutex<BTreeSet<String>>,
+    gaps: Gaps,
 }
 
 impl Overlay {
@@ -29,8 +31,16 @@ impl Overlay {
         old_folder: String,
         cluster: ClusterId,
         scratch: Arc<dyn LongTerm>,
+        gaps: Gaps,
     ) -> Self {
-        Self { old, old_folder, own_folder: cluster_folder(cluster), scratch, changed: Mutex::default() }
+        Self {
+            old,
+            old_folder,
+            own_folder: cluster_folder(cluster),
+            scratch,
+            changed: Mutex::default(),
+            gaps,
+        }
     }
 
     /// Only containers' objects show. The old badges would tell a host that its registry is not the storage's.
@@ -48,9 +58,13 @@ impl LongTerm for Overlay {
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        match self.is_old(name) {
-            true => self.old.get(&name.replacen(&self.own_folder, &self.old_folder, 1), range).await,
-            false => self.scratch.get(name, range).await,
+        if !self.is_old(name) {
+            return self.scratch.get(name, range).await;
+        }
+        match self.old.get(&name.replacen(&self.own_folder, &self.old_folder, 1), range).await {
+            // It then counts as damaged, as a placeholder does, and so its events can be given up.
+            Err(Error::NotFound(_)) if self.gaps.are_accepted() => Ok(Bytes::new()),
+            read => read,
         }
     }
 

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anabranch_client::Client;
-use anabranch_ledger::{LogClient, LogSettings, Node};
+use anabranch_ledger::{Import, LogClient, LogSettings, Node};
 use anabranch_log_server::LogServer;
-use anabranch_model::{Address, ClusterId, ContainerId, Error, Result};
+use anabranch_model::{Address, ClusterId, ContainerId, Error, LogId, OwnerEpoch, Result};
 use anabranch_platform::{Backoff, Disk, Env, Listener, Task};
 use anabranch_registry::embedded::{self, MemoryStore};
 use anabranch_registry::records::Salvage;
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
 use crate::progress::Progress;
-use crate::tuning::{PRIVATE_RPC_TIMEOUT, SCRATCH_FILES, STATUS_TIMEOUT};
+use crate::tuning::{PRIVATE_RPC_TIMEOUT, SCRATCH_FILES, SPARE_LOG_BYTES, STATUS_TIMEOUT};
 
 const REGISTRY: &str = "offline-registry";
 const HOST: &str = "offline-host";
@@ -69,10 +69,23 @@ impl PrivateCluster {
             .await
     }
 
-    pub async fn start_owners(&self, storage: Arc<dyn LongTerm>) -> Result<Client> {
+    /// A new cluster, with nothing in it.
+    pub async fn start_empty(&self, disks: &[Arc<dyn Disk>], storage: Arc<dyn LongTerm>) -> Result<Client> {
+        let logs = self.start_logs(disks, SPARE_LOG_BYTES).await?;
+        Import::new(&logs, LogId::Controller, OwnerEpoch(0)).await.finish().await?;
+        self.start_owners(storage, 1).await
+    }
+
+    /// The host takes all the containers that there are, and makes more until it has `containers`.
+    pub async fn start_owners(&self, storage: Arc<dyn LongTerm>, containers: u32) -> Result<Client> {
         let (env, registry, host) = (self.env.clone(), self.registry(), node(HOST));
         let listener = self.listen(&host.address).await;
-        let settings = anabranch_host::Settings { containers: 0, log: log_settings(), ..Default::default() };
+        let settings = anabranch_host::Settings {
+            containers,
+            scrub_bytes_per_second: 0,
+            log: log_settings(),
+            ..Default::default()
+        };
         self.spawn(async move {
             let Err(error) = anabranch_host::run(&env, host, registry, storage, listener, settings).await;
             error
@@ -124,18 +137,26 @@ impl PrivateCluster {
         }
     }
 
-    /// Returns once a server has stopped, or the logs have proved to disagree.
+    /// Returns once a server has stopped.
     pub async fn failure(&self) -> Error {
+        self.failure.wait().await.clone()
+    }
+
+    /// Returns once the logs have proved to disagree.
+    pub async fn disagreement(&self) -> Error {
         let mut declarations = self.registry().follow::<Salvage>();
         loop {
-            tokio::select! {
-                biased;
-                error = self.failure.wait() => return error.clone(),
-                view = declarations.next() => if let Some(salvage) = view.only() {
-                    return out_of_step(&salvage.value.evidence);
-                },
+            if let Some(salvage) = declarations.next().await.only() {
+                return out_of_step(&salvage.value.evidence);
             }
         }
+    }
+
+    /// The controller's log may have been cut short, but it has not gone on. So it may deliver the orders that it has.
+    pub async fn make_read_only(&self) -> Result<()> {
+        Salvage { evidence: "a log has a gap".into(), may_deliver_orders: true }
+            .declare(&self.registry())
+            .await
     }
 
     /// What `anabranch status` would say of containers and objects. That so small a cluster lacks copies is no news.

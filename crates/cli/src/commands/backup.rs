@@ -104,7 +104,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             None => showing(&env, &progress, settings.back_up(&env, output, &progress)).await,
             Some(Task::List { location }) => list(&open(location)?, output).await,
             Some(Task::Verify { location, number }) => {
-                showing(&env, &progress, verify(&open(location)?, *number, output, &progress)).await
+                showing(&env, &progress, verify(&env, &open(location)?, *number, output, &progress)).await
             }
             Some(Task::Offline(offline)) => confirm(
                 &showing(&env, &progress, offline.back_up(&env, &settings.client, &progress)).await?,
@@ -224,12 +224,18 @@ fn describe(name: IndexName, summary: &Summary) -> Value {
     })
 }
 
-fn confirm(Saved { backup, copied_bytes, files_checked, .. }: &Saved, output: Output) -> Result<()> {
+fn confirm(Saved { backup, copied_bytes, files_checked, gaps, .. }: &Saved, output: Output) -> Result<()> {
     let (name, summary) = (backup.name, backup.summary()?);
     let mut json = describe(name, &summary);
     json["copied_bytes"] = json!(copied_bytes);
     json["files_checked"] = json!(files_checked);
-    let doubt = files_checked.map_or(" Its older files are still being looked for.", |_| "");
+    json["gaps"] = json!(gaps);
+    let mut doubt = files_checked.map_or(" Its older files are still being looked for.".into(), |it| {
+        format!(" All its files have been seen at the location since {}.", time(it))
+    });
+    if !gaps.is_empty() {
+        doubt += " It may lack acknowledged events, as said above.";
+    }
     let text = format!(
         "Saved backup {}, as of {}. It has {} of events, of which {} were new.{doubt}",
         name.number,
@@ -256,7 +262,14 @@ async fn list(target: &Target, output: Output) -> Result<()> {
     })
 }
 
-async fn verify(target: &Target, number: Option<u64>, output: Output, progress: &Progress) -> Result<()> {
+async fn verify(
+    env: &Env,
+    target: &Target,
+    number: Option<u64>,
+    output: Output,
+    progress: &Progress,
+) -> Result<()> {
+    let began = env.wall_clock();
     let (backup, problems) = match number {
         None => anabranch_backup::verify_newest(target, progress).await?,
         Some(_) => {
@@ -273,9 +286,12 @@ async fn verify(target: &Target, number: Option<u64>, output: Output, progress: 
         let advice = "delete any damaged objects and take another backup, or restore an earlier one";
         return Err(Error::Damaged(format!("backup {number} cannot be restored whole; {advice}")).into());
     }
+    let mut json = describe(backup.name, &backup.summary()?);
+    json["files_checked"] = json!(began);
+    let (at, began) = (time(at), time(began));
     output.show(
-        &describe(backup.name, &backup.summary()?),
-        format!("Backup {number}, as of {}, is whole.", time(at)),
+        &json,
+        format!("Backup {number}, as of {at}, is whole. Every byte of it has been read since {began}."),
     )
 }
 

@@ -46,6 +46,15 @@ pub struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     tier_after: Option<Duration>,
 
+    /// How much each container reads back from long-term storage in a second, to look for damage. By default, 4MB. With 0
+    /// it reads nothing back
+    #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
+    scrub_rate: Option<u64>,
+
+    /// How often each container begins to read all its objects back, unless that takes longer. By default, 24h
+    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    scrub_interval: Option<Duration>,
+
     /// How long an anonymous writer's retries can be checked. By default, 1h
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     marks_for: Option<Duration>,
@@ -83,11 +92,14 @@ pub fn run(settings: &Settings) -> Result<()> {
         gather: settings.gather.unwrap_or(defaults.gather),
         relay_gather: settings.gather.unwrap_or(defaults.relay_gather),
         tier_after: settings.tier_after.unwrap_or(defaults.tier_after),
+        scrub_bytes_per_second: settings.scrub_rate.unwrap_or(defaults.scrub_bytes_per_second),
+        scrub_interval: settings.scrub_interval.unwrap_or(defaults.scrub_interval),
         marks_for: settings.marks_for.unwrap_or(defaults.marks_for),
         max_writers: settings.max_writers.unwrap_or(defaults.max_writers),
         ..defaults
     };
     ensure!(memory_bytes >= MIN_MEMORY_BYTES, "a host needs --memory of at least 100MB");
+    ensure!(chosen.scrub_interval >= Duration::from_secs(1), "--scrub-interval must be at least 1s");
     if memory_bytes < AMPLE_MEMORY_BYTES {
         allocator::spare_memory();
     }

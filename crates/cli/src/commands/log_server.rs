@@ -41,12 +41,6 @@ pub struct Settings {
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     journal_file_size: Option<u64>,
 
-    /// If the registry has lost writes, start all the same, and make the cluster read-only for good. Read the runbook first
-    // It lets a cluster whose registry is old be read and salvaged. It is off because it cannot be undone, and the
-    // right registry may yet return. Use it once that is known to be lost (journal/bugs/68-accepted-stale-registry.md).
-    #[arg(long)]
-    accept_stale_registry: bool,
-
     #[command(flatten)]
     registry: RegistryArgs,
 
@@ -69,7 +63,6 @@ pub fn run(settings: &Settings) -> Result<()> {
             is_budget_default: settings.budget.is_none(),
             file_bytes: settings.journal_file_size,
             least_files: anabranch_log_server::Settings::LEAST_FILES,
-            accepts_stale_registry: settings.accept_stale_registry,
         };
         let registry = settings.registry.connect(&env).for_node(ServerRole::LogServer, &settings.name);
         settings.node.serve_http(&env, Some(&registry), monitor::routes(&env, None)).await?;

@@ -18,7 +18,6 @@ mod read;
 mod registry;
 mod releases;
 mod restore;
-mod salvage;
 mod status;
 mod stream;
 mod token;
@@ -68,8 +67,6 @@ pub enum Command {
     Restore(restore::Settings),
     /// Hands a stopped cluster from an earlier release to this one, or finalises a rolling upgrade
     Upgrade(upgrade::Settings),
-    /// Prints what is left of a stream, in a cluster that a stale registry has made read-only
-    Salvage(salvage::Settings),
     /// Creates, lists, revokes and resumes the tokens of a secure cluster's clients
     Token(token::Settings),
     /// Shows what a secure cluster's clients hold, sets their quotas, and frees what one has left
@@ -110,7 +107,6 @@ impl Command {
             Self::Backup(settings) => backup::run(&settings),
             Self::Restore(settings) => restore::run(&settings),
             Self::Upgrade(settings) => upgrade::run(&settings),
-            Self::Salvage(settings) => salvage::run(&settings),
             Self::Token(settings) => token::run(&settings),
             Self::Client(settings) => client::run(&settings),
             Self::Certs(settings) => certs::run(&settings),

@@ -43,9 +43,9 @@ pub struct Settings {
     #[arg(long, value_name = "FOLDER")]
     scratch: PathBuf,
 
-    /// Go on though several folders are missing or damaged. The backup may then lack the last acknowledged events
+    /// Name whatever is missing or damaged, and save the rest. The backup may then lack acknowledged events
     // It saves what is left after a loss beyond the promises. It is off because such a backup looks like a whole one.
-    // Use it once the other folders are known to be gone (journal/bugs/1260-lost-registry-and-stopped-nodes.md).
+    // Use it once all that it names is known to be gone (journal/looking-for-damage.md).
     #[arg(long)]
     accept_loss: bool,
 }
@@ -71,9 +71,7 @@ impl Settings {
             progress: progress.clone(),
         };
         let saved = backup.run().await?;
-        if self.accept_loss {
-            note("with --accept-loss, this backup may lack acknowledged events");
-        }
+        saved.gaps.iter().for_each(|gap| note(format_args!("gap: {gap}")));
         Ok(saved)
     }
 
@@ -81,8 +79,10 @@ impl Settings {
         let path = &self.scratch;
         fs::create_dir(path)
             .with_context(|| format!("cannot make {}; --scratch must be new", path.display()))?;
+        let disk = |name| lock(&path.join(name), RealDisk::lock);
         Ok(Scratch {
-            disks: [lock(&path.join("log-0"), RealDisk::lock)?, lock(&path.join("log-1"), RealDisk::lock)?],
+            disks: [disk("log-0")?, disk("log-1")?],
+            more_disks: [disk("log-2")?, disk("log-3")?],
             storage: Location::Directory(path.join("objects")).connect(env)?,
         })
     }

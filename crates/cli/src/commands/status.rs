@@ -8,6 +8,7 @@ use anabranch_model::Error;
 use anabranch_registry::records::LostDisk;
 use anabranch_wire::calls::control::{Problem, ZoneStatus};
 use anabranch_wire::calls::health::Verdict;
+use anabranch_wire::calls::log_server::ScrubReport;
 use anabranch_wire::calls::orders::{ContainerReport, ObjectCheck, Phase};
 use anyhow::Result;
 
@@ -33,7 +34,7 @@ pub fn run(client: &ClientArgs) -> Result<()> {
             .map(|it| format!(" (the last leader was sick: {it})"))
             .unwrap_or_default();
         let warning = status.read_only.as_ref().map_or_else(String::new, |evidence| {
-            format!("READ-ONLY: {evidence}. See \"Salvaging a cluster\" in the runbook.\n")
+            format!("READ-ONLY: {evidence}. See \"A read-only cluster\" in the runbook.\n")
         });
         let summary = format!(
             "{warning}{leader} leads{why}. Open transactions: {open}\n{}{}",
@@ -121,9 +122,10 @@ fn containers(status: &Status) -> String {
         status.hosts.iter().flat_map(|host| host.containers.iter().map(move |report| (host, report)));
     let rows = reports.map(|(host, report)| {
         let (segments, backlog) = (report.segments.len(), size(report.backlog_bytes));
-        format!("{}\t{}\t{segments}\t{backlog}\t{}", report.container, host.name, state(report))
+        let (container, scrubbed) = (report.container, scrubbed(report.scrub));
+        format!("{container}\t{}\t{segments}\t{backlog}\t{scrubbed}\t{}", host.name, state(report))
     });
-    table("CONTAINER\tHOST\tSEGMENTS\tNOT YET TIERED\tSTATE", rows)
+    table("CONTAINER\tHOST\tSEGMENTS\tNOT YET TIERED\tSCRUBBED\tSTATE", rows)
 }
 
 fn state(report: &ContainerReport) -> String {
@@ -144,19 +146,27 @@ fn state(report: &ContainerReport) -> String {
     phase + &missing + &[tiering, deleting, reading, held].into_iter().flatten().collect::<String>()
 }
 
+fn scrubbed(ScrubReport { age, damaged, .. }: ScrubReport) -> String {
+    let when = age.map_or("not yet".into(), |it| {
+        format!("{} ago", humantime::format_duration(Duration::from_secs(it.as_secs())))
+    });
+    if damaged == 0 { when } else { format!("{when}, {damaged} DAMAGED") }
+}
+
 fn log_servers(status: &Status) -> String {
     let rows = status.log_servers.iter().map(|server| {
         let room = server.room.map(|room| format!("{} of {}", size(room.free_bytes), size(room.total_bytes)));
         format!(
-            "{}\t{}\t{}\t{}{}",
+            "{}\t{}\t{}\t{}\t{}{}",
             server.name,
             server.machine,
             server.address,
+            scrubbed(server.scrub),
             room.as_deref().unwrap_or("NO ANSWER"),
             notes(server.draining, server.verdict)
         )
     });
-    table("LOG SERVER\tMACHINE\tADDRESS\tFREE", rows)
+    table("LOG SERVER\tMACHINE\tADDRESS\tSCRUBBED\tFREE", rows)
 }
 
 fn logs(status: &Status) -> String {

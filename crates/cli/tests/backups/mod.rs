@@ -1,5 +1,6 @@
 //! Backups, restores and standbys, on real processes. The simulator's `restore` scenario has the storms.
 
+mod accepted_losses;
 mod ids;
 mod locks;
 mod lost_registry;

@@ -366,9 +366,16 @@ impl Scene {
             (Request::of(GetReleases), &[Watcher, Root]),
             (Request::of(CountClients), &[]),
             (Request::of(GetStatus), &[Watcher, Root]),
-            (Request::of(GetPending { controllers: 1 }), &[Root]),
+            (Request::of(GetPending { controllers: 1, wait: Default::default() }), &[Root]),
             (Request::of(GetLogServerRevision { name: "no-such-server".parse().unwrap() }), &[Root]),
-            (Request::of(GetDrain { role: NodeRole::Host, name: "no-such-host".parse().unwrap() }), &[Root]),
+            (
+                Request::of(GetDrain {
+                    role: NodeRole::Host,
+                    name: "no-such-host".parse().unwrap(),
+                    wait: Default::default(),
+                }),
+                &[Root],
+            ),
             (
                 Request::of(ChangeNode {
                     request_id: self.request_id,

@@ -37,6 +37,7 @@ mod request_reports;
 mod requests;
 mod route;
 mod scales;
+mod scrubbed_census;
 mod status;
 mod storage_check;
 mod streams;

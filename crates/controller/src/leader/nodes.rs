@@ -24,6 +24,7 @@ use anabranch_wire::voucher::VoucherKey;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 
+use super::scrubbed_census::scrubbed_census;
 use super::{ControllerContext, Event, Events, Leader, survey_log_servers};
 use crate::state::{PlacementChange, Record, Subject};
 
@@ -97,7 +98,7 @@ impl Leader {
     }
 
     pub(super) fn get_drain(&mut self, Inbound { request, responder, .. }: Inbound<GetDrain>) {
-        let (context, GetDrain { role, name }) = (self.context.clone(), request);
+        let (context, GetDrain { role, name, wait }) = (self.context.clone(), request);
         let host_pending = self.hosts.placer.pending_drain(&name, &self.state().placement);
         let env = context.env.clone();
         let look = async move {
@@ -107,7 +108,7 @@ impl Leader {
                     require_draining::<HostRecord>(registry, role, &name).await.and(Ok(host_pending))
                 }
                 NodeRole::LogServer => {
-                    let pending = context.logs.census(Some(&name)).await?;
+                    let pending = scrubbed_census(&context, Some(&name), wait).await?;
                     require_draining::<LogServerRecord>(registry, role, &name).await.and(Ok(pending))
                 }
             }
@@ -154,7 +155,7 @@ impl Leader {
             let is_awaited =
                 |it: &Problem| it.cause.keeps_from_being_whole() && it.cause != Cause::ContainerNotServed;
             let mut status = status.await?;
-            pending.extend(context.logs.census(None).await?);
+            pending.extend(scrubbed_census(&context, None, request.wait).await?);
             if pending.is_empty() {
                 status = super::storage_check::check_storage(&context, status).await;
             }

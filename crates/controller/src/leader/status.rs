@@ -177,9 +177,9 @@ pub async fn survey_log_servers(
         let LogServerRecord { name, machine, zone, address, identity, draining, .. } = stored.value;
         let survey = context.peers.get(&address).call(&request);
         survey.map(move |holdings| {
-            let room =
-                holdings.ok().filter(|holdings| holdings.identity == identity).map(|holdings| holdings.room);
-            LogServerStatus { name, machine, zone, address, draining, verdict: None, room }
+            let own = holdings.ok().filter(|holdings| holdings.identity == identity);
+            let (room, scrub) = (own.as_ref().map(|it| it.room), own.map(|it| it.scrub).unwrap_or_default());
+            LogServerStatus { name, machine, zone, address, draining, verdict: None, room, scrub }
         })
     });
     Ok(surveys.collect::<FuturesUnordered<_>>())

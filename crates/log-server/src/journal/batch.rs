@@ -41,7 +41,7 @@ pub struct Piece {
 }
 
 impl Record {
-    fn matches(&self, bytes: &[u8]) -> bool {
+    pub fn matches(&self, bytes: &[u8]) -> bool {
         match self.piece {
             Some(piece) => Checksum::of(bytes) == piece.checksum,
             None => {

@@ -77,6 +77,11 @@ impl Files {
     }
 
     /// Oldest first.
+    pub fn turns(&self) -> impl Iterator<Item = Turn> {
+        self.used.keys().copied()
+    }
+
+    /// Oldest first.
     pub fn full(&self) -> impl Iterator<Item = &File> {
         self.used.values().filter(|file| file.listed.summary.is_some())
     }

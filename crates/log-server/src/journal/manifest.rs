@@ -88,6 +88,10 @@ impl Manifest {
 
     pub fn next_edition(&mut self) -> AlignedBuffer {
         self.edition += 1;
+        self.encode()
+    }
+
+    pub fn encode(&self) -> AlignedBuffer {
         let body = codec::encode(self);
         let mut covered = Vec::new();
         covered.put_u32_le(JOURNAL.version.into());

@@ -111,6 +111,20 @@ impl Journal {
         (self.files.slot(turn), offset)
     }
 
+    /// A file as far as it is durable, and where its batches end there.
+    pub fn durable_part(&self, turn: Turn) -> Option<(Listed, u64)> {
+        let (listed, (last, offset)) =
+            (self.files.get(turn)?.listed, self.geometry().turn_and_offset(self.durable));
+        match listed.summary.filter(|_| turn < last) {
+            Some(summary) => Some((listed, summary.offset)),
+            None => (turn == last).then_some((Listed { summary: None, ..listed }, offset)),
+        }
+    }
+
+    pub fn queued_jobs(&self) -> usize {
+        self.jobs.len()
+    }
+
     pub fn has_jobs(&self) -> bool {
         self.open.is_some() || !self.jobs.is_empty()
     }
@@ -186,13 +200,26 @@ impl Journal {
 
     /// Gives up so many of the free files.
     pub fn delete_files(&mut self, count: usize) {
+        let slots = (0..count).map_while(|_| self.files.take_free()).collect();
+        self.write_manifest();
+        self.jobs.push_back(Job::Delete(slots));
+    }
+
+    pub fn write_manifest(&mut self) {
         if self.open.is_some() {
             self.cursor.seal_batch();
             self.seal_batch();
         }
-        let slots = (0..count).map_while(|_| self.files.take_free()).collect();
         let manifest = self.next_manifest();
-        self.jobs.extend([Job::Manifest(manifest), Job::Delete(slots)]);
+        self.jobs.push_back(Job::Manifest(manifest));
+    }
+
+    /// Does nothing unless the file is full, and still in use.
+    pub fn write_summary(&mut self, turn: Turn, records: &[u8]) {
+        if let Some(Listed { slot, summary: Some(summary), .. }) = self.files.get(turn).map(|it| it.listed) {
+            let buffer = AlignedBuffer::padded(records, self.geometry().block_bytes as usize);
+            self.jobs.push_back(Job::Summary { slot, offset: summary.offset, buffer });
+        }
     }
 
     pub fn next_manifest(&mut self) -> AlignedBuffer {
@@ -229,13 +256,12 @@ impl Journal {
     }
 
     fn next_file(&mut self, summary_offset: u64) {
-        let block_bytes = self.geometry().block_bytes as usize;
         if let Some(full) = self.files.newest() {
             let (offset, records) = (summary_offset, codec::encode(&std::mem::take(&mut self.records)));
             full.summary =
                 Some(Summary { offset, bytes: records.len() as u32, checksum: Checksum::of(&records) });
-            let buffer = AlignedBuffer::padded(&records, block_bytes);
-            self.jobs.push_back(Job::Summary { slot: full.slot, offset, buffer });
+            let turn = full.turn;
+            self.write_summary(turn, &records);
             self.files.release();
         }
         let (turn, slot) =

@@ -155,7 +155,7 @@ fn another_clusters_disk_and_another_servers_are_refused() {
 }
 
 #[test]
-fn a_registry_that_has_lost_a_mark_is_refused_until_an_operator_accepts_it() {
+fn a_registry_that_has_lost_a_mark_is_refused_until_it_has_it_again() {
     with_server(11, async |rig| {
         let (registry, name) = (rig.registry(), rig.settings.name.clone());
         let mark = async || registry.get_patiently::<JournalMark>(&name).await.unwrap().unwrap();
@@ -163,12 +163,11 @@ fn a_registry_that_has_lost_a_mark_is_refused_until_an_operator_accepts_it() {
         // A server that stores nothing is a witness too, once it has seen a takeover.
         rig.fence(PEN).await;
         rig.idle().await;
-        registry.swap(&name, Some(mark().await.revision), &old.value).await.unwrap();
+        let newest = mark().await;
+        registry.swap(&name, Some(newest.revision), &old.value).await.unwrap();
         assert!(refusal(rig).await.to_string().contains("the registry is older than the cluster"));
 
-        rig.settings.accepts_stale_registry = true;
-        rig.start().await;
-        rig.settings.accepts_stale_registry = false;
+        registry.swap(&name, Some(mark().await.revision), &newest.value).await.unwrap();
         assert!(rig.power_cycle().await);
     });
 }

@@ -9,3 +9,4 @@ mod fences;
 mod lineage;
 mod reads;
 mod rig;
+mod scrub;

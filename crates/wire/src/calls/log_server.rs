@@ -4,6 +4,7 @@
 //! and who it is, and the owner judges what that is worth.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anabranch_model::{
     Address, BootId, Checksum, Error, LedgerNumber, Lineage, LogId, Lsn, OwnerEpoch, Result,
@@ -29,6 +30,7 @@ crate::service! {
         20: GetUnbrokenSince -> Option<OwnerEpoch>,
         21: SetUnbrokenSince -> (),
         22: FindNonce -> NonceSearch,
+        30: AwaitScrub -> bool,
     }
 }
 
@@ -414,7 +416,37 @@ pub struct ReplicaStatus {
     /// The log's latest ledger here, and its [`Tail::acknowledged`].
     pub latest: Option<(LedgerNumber, Lsn)>,
     pub recency: Recency,
+    pub scrub: ScrubReport,
 }
+
+/// How the search for damage stands, in a journal or among a container's objects.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubReport {
+    /// How long ago the last whole pass began, so that all which was stored then has been read since. `None` until this
+    /// process has made one.
+    pub age: Option<Duration>,
+    /// Since the log server started, or the container was taken over.
+    pub running_for: Duration,
+    /// The entries that it has found damaged in that time, or the objects that still are.
+    pub damaged: u64,
+}
+
+impl ScrubReport {
+    /// Before the first pass has ended, it is only known to be at least this.
+    pub fn unchecked_for(&self) -> Duration {
+        self.age.unwrap_or(self.running_for)
+    }
+}
+
+/// Tells one operator's wait from another. Its client draws it at random.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WaitId(pub u64);
+
+/// Has the server read its whole journal back, quickly, unless it has begun to since it first heard of this wait.
+///
+/// It soon replies whether that has ended. It then no longer holds what was damaged.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AwaitScrub(pub WaitId);
 
 /// For an operator: caps the rate at which a server writes its journal, until it restarts. Reads are not capped.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::events::PieceId;
 use crate::calls::health::Reach;
+use crate::calls::log_server::ScrubReport;
 use crate::encryption::MasterKeys;
 use crate::voucher::VoucherKey;
 
@@ -208,6 +209,7 @@ pub struct ContainerReport {
     /// Why a read from long-term storage has lately failed.
     pub read_error: Option<String>,
     pub object_check: ObjectCheck,
+    pub scrub: ScrubReport,
     /// The pieces that its merges wait for, and whose last read found them damaged or missing. There may be more.
     pub unreadable: Vec<UnreadablePiece>,
     /// Only in a read-only cluster, whose leader may have no other word from it.
@@ -241,6 +243,7 @@ impl ContainerReport {
             collection_error: None,
             read_error: None,
             object_check: ObjectCheck::default(),
+            scrub: ScrubReport::default(),
             unreadable: Vec::new(),
             merges: None,
         }

@@ -69,10 +69,7 @@ impl Disk {
             let mut places = (0..1000).filter_map(|_| rng.choice(0..bytes.len()));
             if let Some(place) = places.find(|&place| bytes[place] != 0) {
                 let file = File::options().write(true).open(path)?;
-                let modified = file.metadata()?.modified()?;
                 file.write_all_at(&[bytes[place] ^ 1 << rng.u8(..8)], place as u64)?;
-                // A failing disk changes no time, and a server that saw one change would stop.
-                file.set_modified(modified)?;
             }
         }
         Ok(())

@@ -65,6 +65,20 @@ impl Cluster {
         Ok(backup)
     }
 
+    /// Runs `anabranch backup offline --accept-loss` on the dead log servers' folders, and gives its location.
+    pub fn back_up_offline(&self) -> Result<PathBuf> {
+        let (to, scratch) = (self.aside("offline"), self.aside("scratch"));
+        let servers = (0..self.nodes.len()).filter(|&it| self.nodes[it].role == Role::LogServer);
+        let folders = Vec::from_iter(servers.map(|it| self.data(it)));
+        let mut command = self.as_operator(&["backup", "offline", "--accept-loss"]);
+        command.args(&folders).arg(format!("--log-servers={}", folders.len()));
+        command.arg(format!("--long-term=file-store://{}", self.store()));
+        command.args(["--security", if self.certs.is_some() { "on" } else { "off" }]);
+        let output = command.arg("--to").arg(&to).arg("--scratch").arg(scratch).output()?;
+        ensure!(output.status.success(), "no offline backup: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(to)
+    }
+
     /// Starts a backup beside the original, with a host and a controller of other names.
     pub fn start_copy(&self, backup: PathBuf, copied: Copied) -> Result<Guest> {
         let log_servers = if copied == Copied::Everything { 3 } else { 0 };

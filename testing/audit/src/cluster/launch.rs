@@ -66,7 +66,7 @@ impl Cluster {
         wait_for("a bucket", || Ok(succeed(&mut curl).ok()))
     }
 
-    fn store(&self) -> &str {
+    pub(super) fn store(&self) -> &str {
         &self.addresses_of(Role::FileStore).next().expect("there is a file store")[0]
     }
 
@@ -202,7 +202,7 @@ impl Cluster {
                     Setup::S3 | Setup::Minio => format!("s3://{BUCKET}/events"),
                     _ => format!("file-store://{}", self.store()),
                 };
-                let tiers = !matches!(self.shape.setup, Setup::NoTiering | Setup::AcceptsStaleRegistry);
+                let tiers = !matches!(self.shape.setup, Setup::NoTiering);
                 let tier_after = if tiers { "2s" } else { "1h" };
                 format!(
                     "{member} --copies {copies} --long-term {storage} --memory 256MB --tier-after {tier_after} \

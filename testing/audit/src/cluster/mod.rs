@@ -71,8 +71,6 @@ pub enum Setup {
     LateLogServer,
     /// Nothing is tiered, so no log is truncated, and its record in the registry stays as it is.
     NoTiering,
-    /// As `NoTiering`, and log servers are given the flag that does nothing unless the registry is stale.
-    AcceptsStaleRegistry,
     /// Nodes reach etcd through proxies that can delay its answers, or lose one node's writes.
     ProxiedRegistry,
     /// Takeovers wait only 30 s for a missing log server.
@@ -96,7 +94,6 @@ impl Setup {
 
     fn flag(self, role: Role) -> Option<&'static str> {
         match (self, role) {
-            (Self::AcceptsStaleRegistry, Role::LogServer) => Some("--accept-stale-registry"),
             (Self::BelievesRestarted, Role::Host | Role::Controller) => Some("--believe-after=30s"),
             (Self::ShortMemory, Role::Controller) => Some("--outcome-memory=5s"),
             _ => None,

@@ -132,7 +132,7 @@ impl Scenario {
             // Two logs leave at least three servers idle.
             StaleRegistry | StaleTakeover => (1, 9, Setup::NoTiering),
             UnwitnessedStaleRegistry => (1, 6, Setup::NoTiering),
-            AcceptedStaleRegistry => (3, 3, Setup::AcceptsStaleRegistry),
+            AcceptedStaleRegistry => (3, 3, Setup::NoTiering),
             NoController => (3, 3, Setup::NoTiering),
             PowerCuts | FailingDisks => (3, 3, Setup::Volumes),
             TotalPowerCuts => (3, 3, Setup::AllVolumes),

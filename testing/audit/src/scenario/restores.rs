@@ -1,6 +1,6 @@
 //! A registry that is restored from a backup, after the logs have been taken over or moved to other servers.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anabranch_processes::wait_for;
 use anyhow::Result;
@@ -9,7 +9,6 @@ use super::probe::{EVENTS, Tags};
 use super::rig::Rig;
 use crate::cluster::{Cover, Role, copy};
 use crate::record::{Fact, Rule};
-use crate::storm::disk;
 
 /// Each etcd member's folder, and its old copy.
 struct Backup(Vec<(PathBuf, PathBuf)>);
@@ -119,8 +118,8 @@ pub fn unwitnessed(rig: &mut Rig) -> Result<()> {
     tags.must_read(rig)
 }
 
-/// The runbook's last resort. What it then acknowledges must stay, and what the backup had must be there to salvage.
-/// At the end a newer registry turns up, and is put back with the log servers' folders as they were.
+/// The nodes are tried on a stale registry, and then the runbook's last resort must save every event.
+/// At the end a newer registry turns up, and is put back.
 pub fn accepted(rig: &mut Rig) -> Result<()> {
     let (servers, owners) = (rig.all(&[Role::LogServer]), rig.owners());
     let (mut old, mut new) = (Tags::create(rig, "old")?, Tags::create(rig, "new")?);
@@ -132,7 +131,6 @@ pub fn accepted(rig: &mut Rig) -> Result<()> {
     rig.pass_ms(5000)?;
 
     rig.kill(&[&servers[..], &owners].concat())?;
-    servers.iter().try_for_each(|&server| disk(&rig.storm.cluster.nodes[server]).keep_copy())?;
     let covers = backup.restore(rig)?;
     rig.start(&servers)?;
     rig.pass_ms(3000)?;
@@ -141,21 +139,34 @@ pub fn accepted(rig: &mut Rig) -> Result<()> {
         let mut wait = rig.storm.cluster.operate(&["node", "wait"])?;
         rig.pass_ms(8000)?;
         if wait.ended()?.is_some_and(|status| status.success()) {
-            rig.recorder().add(Fact::CalledWhole { despite: "a stale registry had been accepted".into() });
+            rig.recorder().add(Fact::CalledWhole { despite: "the registry was stale".into() });
         }
         new.try_to_write(rig, tag);
         rig.restart(&owners)?;
     }
     rig.pass_ms(5000)?;
     new.try_to_read(rig);
-    let salvaged = rig.storm.cluster.ask(&["salvage", &old.name])?.stdout;
-    let found = String::from_utf8(salvaged)?.matches("before").count() as u64;
-    rig.recorder().compare(Rule::SalvageKeepsTheBackup, "the number of older events", EVENTS, found);
+    rig.kill(&[&servers[..], &owners].concat())?;
+    let saved = rig.storm.cluster.back_up_offline()?;
+    for tag in ["before", "since 39"] {
+        let what = format!("the number of events of {tag}");
+        rig.recorder().compare(
+            Rule::SalvageKeepsTheBackup,
+            &what,
+            EVENTS,
+            occurrences(&saved, tag.as_bytes())?,
+        );
+    }
 
-    rig.kill(&rig.everything())?;
-    servers.iter().try_for_each(|&server| disk(&rig.storm.cluster.nodes[server]).restore_copy())?;
     put_the_newest_back(rig, covers)?;
     old.must_read(rig)
+}
+
+fn occurrences(path: &Path, text: &[u8]) -> Result<u64> {
+    match path.is_dir() {
+        true => std::fs::read_dir(path)?.map(|entry| occurrences(&entry?.path(), text)).sum(),
+        false => Ok(std::fs::read(path)?.windows(text.len()).filter(|it| *it == text).count() as u64),
+    }
 }
 
 /// The runbook's way to move etcd, three times, with clients waiting.

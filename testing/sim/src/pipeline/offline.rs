@@ -63,7 +63,8 @@ impl Deployment {
         change: impl FnOnce(&mut OfflineBackup),
     ) -> Result<Saved> {
         let (world, objects) = (self.world(), self.backend.objects());
-        let [desk, other] = ["desk", "desk-disk"].map(|it| world.node(it));
+        let (desk, others) = (world.node("desk"), ["desk-disk", "desk-disk-2", "desk-disk-3"]);
+        let disk = |name| -> Arc<dyn Disk> { Arc::new(world.node(name).disk()) };
         let (env, mut folders) = (desk.env(), Vec::new());
         for server in &self.cluster.log_servers {
             let disk: Arc<dyn Disk> = Arc::new(server.node.disk());
@@ -81,7 +82,8 @@ impl Deployment {
             storage_folder: None,
             was_secure: env.is_secure(),
             scratch: Scratch {
-                disks: [Arc::new(desk.disk()), Arc::new(other.disk())],
+                disks: [disk("desk"), disk(others[0])],
+                more_disks: [disk(others[1]), disk(others[2])],
                 storage: serve(&desk, 2, &MemoryBackend::default()).await,
             },
             target: Target::new(&env, serve(&desk, 3, to).await, None),
@@ -90,7 +92,7 @@ impl Deployment {
         };
         change(&mut backup);
         let saved = backup.run().await;
-        for node in [desk, other] {
+        for node in others.map(|it| world.node(it)).into_iter().chain([desk]) {
             node.crash();
             node.disk().wipe();
         }

@@ -25,6 +25,13 @@ async fn require_refusal(rig: &Rig, saying: &str, change: impl FnOnce(&mut Offli
     assert!(said.contains(saying), "{said}");
 }
 
+/// Gives the size of the events that are saved, and the gaps.
+async fn accept_loss(rig: &Rig) -> (u64, String) {
+    let saved = back_up(rig, |it| it.accepts_loss = true).await;
+    let gaps = saved.as_ref().unwrap().gaps.join("\n");
+    (event_bytes(saved), gaps)
+}
+
 fn event_bytes(saved: Result<Saved>) -> u64 {
     saved.unwrap().backup.summary().unwrap().event_bytes
 }
@@ -82,7 +89,11 @@ fn an_untiered_event_is_saved_from_its_last_intact_copy_and_is_never_left_out() 
                 assert_eq!(event_bytes(back_up(&rig, |_| {}).await), whole);
                 disk.flip_bit(&file, offset);
             }
-            require_refusal(&rig, "entr", |it| it.accepts_loss = true).await;
+            require_refusal(&rig, "entr", |_| {}).await;
+            let (bytes, gaps) = accept_loss(&rig).await;
+            assert!(gaps.contains("entr") && bytes < whole, "{bytes} of {whole} bytes: {gaps}");
+            // Only a snapshot after the hole lets the later events be found.
+            assert_eq!(bytes > whole * 9 / 10, replay_bytes == 1, "{bytes} of {whole} bytes: {gaps}");
         });
     }
 }
@@ -101,6 +112,11 @@ fn a_missing_object_is_named() {
             let object = rig.deployment.objects().into_keys().find(|it| it.contains("/stream-")).unwrap();
             rig.deployment.backend.lose(&object);
             require_refusal(&rig, object.rsplit('/').next().unwrap(), |_| {}).await;
+            let (_, gaps) = accept_loss(&rig).await;
+            assert!(
+                gaps.contains(object.rsplit('/').next().unwrap()) && !gaps.contains("only events"),
+                "{gaps}"
+            );
         });
     }
 }
@@ -145,6 +161,8 @@ fn old_copies_of_one_logs_folders_are_found_out_by_the_other_logs() {
                 server.node.disk().restore(old);
             }
             require_refusal(&rig, "the logs disagree", |_| {}).await;
+            let (_, gaps) = accept_loss(&rig).await;
+            assert!(gaps.contains("the logs disagree") && gaps.contains("only events"), "{gaps}");
         });
     }
 }

@@ -1,6 +1,6 @@
 //! A standby's location loses files, and is slow to show that.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use super::location::Location;
 use super::*;
@@ -12,20 +12,25 @@ fn lose_objects(location: &Location) {
 }
 
 /// Counts the backups that a standby begins after `scene` and a loss of all objects, and confirms though they are not whole.
+/// None of those may say that its files have been seen since the loss.
 fn wrongly_confirmed(scene: impl AsyncFnOnce(&World, &Location, &Target)) -> usize {
     World::run(1, async |world| {
         let ((_site, client, ..), (location, target)) = (start(&world).await, Location::open(&world));
         let (confirmed, progress) = (RefCell::new(Vec::new()), Progress::default());
         let following =
             Following { interval: SECOND, keep_for: Duration::ZERO, assurances: Default::default() };
+        let lost_at = Cell::new(None);
         let on_saved = |saved: &anabranch_backup::Saved| {
             let has_objects = location.0.lock().files.keys().any(|it| it.contains("/container-"));
+            let claims_too_much = lost_at.get().is_some_and(|at| saved.files_checked > Some(at));
+            assert!(has_objects || !claims_too_much, "a backup says that its lost files have been seen");
             confirmed.borrow_mut().push((saved.backup.name.time, has_objects));
         };
         let lose = async {
             world.sleep(SECOND / 2).await;
             scene(&world, &location, &target).await;
             lose_objects(&location);
+            lost_at.set(Some(world.env().wall_clock()));
             // A listing that is under way may have seen them.
             let seen_until = world.env().wall_clock() + location.0.lock().listing_time;
             world.sleep(120 * SECOND).await;
@@ -71,14 +76,15 @@ fn a_listing_that_an_outage_drew_out_does_not_put_off_the_next() {
 }
 
 #[test]
-#[should_panic(expected = "were confirmed without their objects")] // Known bug 1392
-fn a_standby_with_a_large_location_confirms_no_backup_that_needs_a_lost_file() {
+fn a_standby_with_a_large_location_says_truly_when_it_saw_a_lost_file_and_replaces_it_after_its_next_listing()
+{
     let count = wrongly_confirmed(async |world, location, target| {
         enlarge(location, target).await;
         location.0.lock().listing_time = 2 * SECOND;
         world.sleep(2 * SECOND).await;
     });
-    assert!(count == 0, "{count} backups were confirmed without their objects");
+    // The pause is 2 ms for each of 7,000 files, and then comes the listing.
+    assert!((1..=16).contains(&count), "{count} backups were confirmed without their objects");
 }
 
 #[test]

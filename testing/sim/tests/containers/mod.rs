@@ -14,6 +14,7 @@ mod mended_objects;
 mod overload;
 mod pull_relays;
 mod revoked_tokens;
+mod scrub;
 mod shared_relay;
 mod short_when_behind;
 mod slow_disks;

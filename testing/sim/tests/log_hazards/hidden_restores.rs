@@ -316,9 +316,9 @@ impl StateMachine for Count {
 }
 
 /// The ledger's three servers are cut off, and keep running. The log goes on with the other two, and is truncated there.
-/// Those start last, once the stale registry has been accepted.
+/// Those start last, in a cluster that is read-only.
 #[test]
-fn a_log_that_had_three_copies_is_salvaged_whole_with_five() {
+fn a_log_that_had_three_copies_does_not_go_back_in_a_read_only_cluster_with_five() {
     for successor in [LogSettings::default(), five_copies()] {
         World::run(0, async |world| {
             let scene = Scene::start(&world, 5).await;
@@ -352,9 +352,8 @@ fn a_log_that_had_three_copies_is_salvaged_whole_with_five() {
                 world.sleep(20 * SECOND).await;
                 others.iter().for_each(|server| server.start());
             };
-            let (log, ()) = futures::join!(scene.own(&client, 2), start_others);
-            let salvaged = Replicated::<Count>::recover(log, &drop).await.unwrap().state().0;
-            assert_eq!(salvaged, 21, "with {copies} copies");
+            let (taken, ()) = futures::join!(scene.take_over(&client, 2, 60 * SECOND), start_others);
+            assert!(taken.is_err(), "it has gone back, with {copies} copies");
         });
     }
 }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use crate::log_hazards::continuity::registry_on;
 use crate::log_hazards::scene::{Scene, append, contents, restart};
+use crate::log_hazards::truncated_since_backup::save_offline;
 use crate::log_hazards::unwitnessed::restore;
 use crate::rig::{Rig, SECOND};
 
@@ -175,10 +176,11 @@ fn a_container_that_has_begun_does_not_begin_again() {
         host.start();
         world.sleep(60 * SECOND).await;
         assert_eq!(world.count("logs_out_of_step"), 1);
-        assert_eq!(registry.get_patiently::<LogRecord>(&log).await.unwrap().unwrap().value.ledgers, []);
+        assert_eq!(registry.get_patiently::<LogRecord>(&log).await.unwrap(), None);
         members.iter().for_each(|it| it.start());
         world.sleep(60 * SECOND).await;
-        assert_eq!(length().await, Some(written));
+        assert_eq!(length().await, None);
+        assert_eq!(save_offline(&rig, |_| {}).await, ((1, written.0), String::new()));
     });
 }
 

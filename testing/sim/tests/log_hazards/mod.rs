@@ -26,6 +26,7 @@ mod restore_storms;
 mod restored_copy;
 mod running_copy;
 mod scene;
+mod scrub;
 mod stale_registry;
 mod stuck_disk;
 mod truncated_since_backup;

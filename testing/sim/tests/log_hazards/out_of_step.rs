@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anabranch_model::{KeyHash, LogId, Result, Segment};
 use anabranch_registry::Location;
-use anabranch_registry::records::LogRecord;
+use anabranch_registry::records::{LogRecord, Salvage};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_sim::{Chance, Process};
 use anabranch_world::{Conditions, Impairment, World};
@@ -38,6 +38,8 @@ fn set_back(seed: u64, is_controllers: bool) {
 
 fn set_back_in(tuning: Tuning, seed: u64, is_controllers: bool) {
     World::run(seed, async |world| {
+        // A takeover that finds the later ledger leaves the log without an owner, so what needs that log waits.
+        let is_unowned = tuning.host.log.believe_after.is_none();
         let rig = Rig::start(&world, tuning, 1).await;
         let registry = Location::Embedded(world.node("registry").address(7400)).connect(&world.env());
         let (log, owners) = match is_controllers {
@@ -64,10 +66,20 @@ fn set_back_in(tuning: Tuning, seed: u64, is_controllers: bool) {
         for _ in 0..2 {
             let created = rig.client.create_stream("fresh", 1, Default::default());
             let created = world.env().timeout(60 * SECOND, created).await.map(|it| it.map(drop));
-            let refusal = created.expect("a creation hangs").expect_err("a stream's ids were used again");
-            assert!(refusal.to_string().contains("read-only"), "{refusal}");
-            assert!(commit(&rig).await.is_err(), "a commit was answered that can never be merged");
-            assert!(rig.write(1, 10).await.is_err(), "an event was acknowledged");
+            let committed = world.env().timeout(60 * SECOND, commit(&rig)).await;
+            if is_unowned && is_controllers {
+                assert_eq!((created, committed), (None, None));
+                assert!(registry.get::<Salvage>(Salvage::KEY).await.unwrap().is_some());
+            } else {
+                let refusal = created.expect("a creation hangs").expect_err("a stream's ids were used again");
+                assert!(refusal.to_string().contains("read-only"), "{refusal}");
+                assert!(
+                    committed.is_some_and(|it| it.is_err()),
+                    "a commit was answered that can never be merged"
+                );
+            }
+            let written = world.env().timeout(60 * SECOND, rig.write(1, 10)).await;
+            assert!(written.map_or(is_unowned, |it| it.is_err()), "an event was acknowledged");
             let whole = world.env().timeout(10 * SECOND, rig.client.wait_until_whole(1, |_| {})).await;
             assert!(whole.is_none(), "{whole:?}");
             restart(&rig, &nodes).await;

@@ -1,4 +1,4 @@
-//! A read-only cluster tells a salvage which containers lack commits that were acknowledged.
+//! A read-only cluster tells an offline backup which containers lack commits that were acknowledged.
 
 use anabranch_model::{ContainerId, LogId};
 use anabranch_registry::records::{LogRecord, Salvage};
@@ -7,7 +7,7 @@ use anabranch_sim::pipeline::Tuning;
 use anabranch_wire::calls::control::Lack;
 use anabranch_world::World;
 
-use crate::log_hazards::truncated_since_backup::salvage;
+use crate::log_hazards::truncated_since_backup::{salvage, save_offline};
 use crate::rig::{AGES, Rig, SECOND};
 
 const KEYS: u32 = 10;
@@ -67,5 +67,7 @@ fn a_container_that_has_lost_a_merge_is_said_to_be_lacking() {
         };
         restart_owners(&rig, set_back).await;
         assert_eq!(salvaged_and_lacking(&rig).await, (0, vec![(container, Lack::Orders)]));
+        let (_, gaps) = save_offline(&rig, |_| {}).await;
+        assert!(gaps.contains(&format!("container {container} has gone back in time")), "{gaps}");
     });
 }

@@ -228,7 +228,7 @@ fn the_entries_of_an_unfinished_roll_are_read_from_another_server_if_large_repli
 
 /// The log begins after the backup, and moves on from three servers. Those are declared lost before a repair is made.
 #[test]
-fn a_salvaged_log_whose_beginning_is_missing_does_not_begin_again_empty() {
+fn a_log_of_a_read_only_cluster_whose_beginning_is_missing_does_not_begin_again_empty() {
     World::run(0, async |world| {
         let scene = Scene { log: LogId::Container(ContainerId(0)), ..Scene::start(&world, 6).await };
         let backup = scene.cluster.registry_store.copy();
@@ -248,8 +248,6 @@ fn a_salvaged_log_whose_beginning_is_missing_does_not_begin_again_empty() {
         others.iter().for_each(|server| server.start());
         let successor = scene.client("successor").await;
         let why = scene.take_over(&successor, 2, 30 * SECOND).await.err().expect("it began again");
-        assert!(why.contains("its first entry"), "{why}");
-        members[..2].iter().for_each(|server| server.start());
-        assert_eq!(contents(&scene.own(&successor, 3).await).await, ["first", "second"]);
+        assert!(why.contains("has gone back"), "{why}");
     });
 }

@@ -168,7 +168,7 @@ async fn require_no_quorum(rig: &Rig, container: ContainerId) {
 }
 
 async fn pending(rig: &Rig) -> String {
-    format!("{:?}", call(rig, &GetPending { controllers: 3 }).await.unwrap())
+    format!("{:?}", call(rig, &GetPending { controllers: 3, wait: Default::default() }).await.unwrap())
 }
 
 #[test]

@@ -9,6 +9,7 @@ use anabranch_model::NodeName;
 use serde::{Deserialize, Serialize};
 
 use super::RequestId;
+use crate::calls::log_server::WaitId;
 use crate::calls::registry::Revision;
 
 /// What is yet to happen, for people. Each reads well after "waiting for".
@@ -60,6 +61,8 @@ pub enum NodeChange {
 pub struct GetDrain {
     pub role: NodeRole,
     pub name: NodeName,
+    /// As in [`GetPending`].
+    pub wait: WaitId,
 }
 
 /// Nothing is pending when every node that is not drained does its whole share, and every log has all its copies.
@@ -67,6 +70,8 @@ pub struct GetDrain {
 pub struct GetPending {
     /// How many should be leading or standing by.
     pub controllers: u32,
+    /// The same in each call of one wait. Log servers' copies count only if they have been read back since it began.
+    pub wait: WaitId,
 }
 
 /// Replaces the key that hosts make vouchers with and the master keys of datagrams, and aborts every transaction that is undecided.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Problem;
 use crate::calls::health::Verdict;
-use crate::calls::log_server::LogSpace;
+use crate::calls::log_server::{LogSpace, ScrubReport};
 use crate::calls::orders::ContainerReport;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,6 +69,7 @@ pub struct LogServerStatus {
     pub verdict: Option<Verdict>,
     /// `None` if it did not answer.
     pub room: Option<LogSpace>,
+    pub scrub: ScrubReport,
 }
 
 /// A log, as the registry has it.
