@@ -11,7 +11,7 @@ import anabranch
 from anabranch import aio
 
 
-def test_a_locked_name_is_replayed_by_its_generation_or_unlocked_or_forgotten_by_force(tmp_path: Path) -> None:
+def test_a_locked_name_is_replayed_by_generation_or_unlocked_or_forced(tmp_path: Path) -> None:
     generations = {}
     with up("debug", tmp_path / "old") as old:
         client = anabranch.connect(old.address)
