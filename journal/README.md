@@ -32,6 +32,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [backups](backups.md): why a backup is a client, how it finds named writers' numbers at a cut, and what it costs.
 - [compaction](compaction.md): how compacted streams were built, how a time is found, and what made HTTP pages and `async for` slow.
 - [containers](containers.md): runs, spans, marks and throttling in a host.
+- [host-rooms](host-rooms.md): dividing the host into a node, a shard, a service and a front end, and showing that nothing changed.
 - [cost-under-overload](cost-under-overload.md): keeping an event's cost down on an overloaded host, and slowing writers evenly on slow storage.
 - [one-round-commits](one-round-commits.md): why a worker stops its input just before a long tick, and why objects stay on their host's machine.
 - [long-term-storage](long-term-storage.md): making a put durable, and cheap.

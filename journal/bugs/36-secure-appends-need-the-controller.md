@@ -11,7 +11,7 @@ To check rights, a host asked the controller which stream a segment is in, and w
 ## Fix
 
 - The order that creates a segment carries the stream's name, and the container keeps it. A host asks the segment's container, and the controller only if that fails or takes 100 ms
-  ([host/frontend/access/directory](../../crates/host/src/frontend/access/directory.rs)). Subscriptions and named writers' calls are checked in the same way.
+  ([host/frontend/access/directory](../../crates/host/src/service/authorize/directory.rs)). Subscriptions and named writers' calls are checked in the same way.
 - Whoever begins or joins a transaction gets a *write permit*, a keyed hash of the transaction and the client, which goes with each append. A host checks it with the vouchers' key, and asks the controller only if it is wrong.
 - An append whose rights cannot be checked fails alone, and the rest of its call goes on. Once a container or the controller has been silent, calls no longer wait for it, and it is tried in the background.
 - A detour's holder need not know the segment, so a detour names the segment's own container, which is asked in the same way. If neither that nor the controller answers, the detour waits.

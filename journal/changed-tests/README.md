@@ -68,7 +68,7 @@ Changes since release 0.2.0 have their verdicts in their own files: [absent-serv
 | `formats_have_not_changed_without_their_versions` | Covers the new types | as strict |
 | **crates/container/src/tests.rs** | | |
 | `a_block_that_is_flipped_short_or_misplaced_is_damage` | Another nonce must be damage too ([why](object-identity.md)) | stricter |
-| **crates/host/src/probes.rs** | | |
+| **crates/host/src/node/probes.rs** | | |
 | `no_delay_is_held_against_a_node_that_is_flooded_and_short_of_cpu` | Moved to `wire/src/pressure`, on a new model of a host ([why](overloaded-nodes.md)) | as strict |
 | `no_delay_is_held_against_a_flooded_node_by_an_observer_that_did_not_know_it_before` | Moved to `wire/src/pressure`, on a new model of a host. No longer expected to fail ([why](overloaded-nodes.md)) | stricter |
 | `no_delay_is_held_against_a_flooded_node_that_was_not_idle_before` | Moved to `wire/src/pressure`, on a new model of a host. No longer expected to fail ([why](overloaded-nodes.md)) | stricter |

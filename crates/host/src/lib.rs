@@ -1,22 +1,25 @@
 //! A host: the process that owns containers, and that clients talk to.
 //!
-//! `server` starts it. `frontend/` takes each request to the container that it is for, and `ownership/` says which
-//! containers are here. `container/` runs one on its log, its cache and long-term storage, and `state/` is what that
-//! log describes, without I/O. Those last two know nothing of the first three.
+//! Each of these uses only those before it, and `server` connects them:
+//!
+//! - `node` is what the process has once: its registration, storage, probes and tokens, and its link to the controller.
+//! - `relay` reaches other hosts.
+//! - `shard` takes containers over, and runs them.
+//! - `route` chooses between the shard and another host.
+//! - `service` checks rights, and appends, reads and finds, for any front end.
+//! - `native` is the front end for Anabranch's own protocol.
 
+mod answer;
 pub mod backup;
-mod continuity;
-mod first_start;
-mod frontend;
-mod health_report;
+mod native;
+mod node;
 mod offline;
-mod ownership;
-mod probes;
-mod pull;
+mod relay;
+mod route;
 mod server;
 mod service;
+mod shard;
 mod tuning;
-mod wrong_registry;
 
 pub use anabranch_container::Settings;
 pub use offline::oldest_needed_entry;

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use anabranch_model::{Error, Principal, Result};
+use anabranch_model::{Error, Result};
 use anabranch_platform::ClusterLevel;
 use anabranch_schema::Direction::{FromRelease, ToRelease};
 use bytes::Bytes;
@@ -17,8 +17,6 @@ use crate::protocol::Translator;
 
 pub(super) struct Answering {
     pub who: Who,
-    /// Of a caller that has a token.
-    pub principal: Option<Arc<Principal>>,
     pub log: Arc<AccessLog>,
     /// Set at the hello, for a caller of the last release.
     pub translator: OnceLock<&'static Translator>,
@@ -27,8 +25,8 @@ pub(super) struct Answering {
 }
 
 impl Answering {
-    pub fn new(who: Who, principal: Option<Arc<Principal>>, log: &Arc<AccessLog>) -> Self {
-        Self { who, principal, log: log.clone(), translator: OnceLock::new(), level: OnceLock::new() }
+    pub fn new(who: Who, log: &Arc<AccessLog>) -> Self {
+        Self { who, log: log.clone(), translator: OnceLock::new(), level: OnceLock::new() }
     }
 
     pub fn is_node(&self) -> bool {

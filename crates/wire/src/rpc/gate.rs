@@ -24,9 +24,14 @@ pub trait Gate: Send + Sync + 'static {
     /// Returns once the token is no longer good.
     async fn revoked(&self, token: &Secret);
 
-    /// Allows a call, perhaps having amended it. The connection's later calls wait, so they stay in order.
-    async fn screen(&self, caller: CallerId, principal: &Principal, call: &mut Unparsed) -> Result<()>;
+    /// Gives a call back if its service's handler may have it. Otherwise the gate has refused it, or taken it itself.
+    /// The connection's later calls wait, so they stay in order.
+    async fn screen(&self, caller: CallerId, principal: &Arc<Principal>, call: Unparsed) -> Option<Unparsed>;
 }
+
+/// Shows that a server has let a caller in without a token. It is a node, or else the cluster has no security.
+#[derive(Clone, Copy)]
+pub struct Trusted(pub(super) ());
 
 /// A caller that has been let in by its token.
 pub(super) struct Guest {

@@ -36,7 +36,7 @@ mod ticker;
 pub use client_releases::ClientReleases;
 pub use connection_limits::ServerLimits;
 pub use frame::{MAX_BODY_BYTES, MAX_HEAD_BYTES};
-pub use gate::Gate;
+pub use gate::{Gate, Trusted};
 pub use hello::PROTOCOL_VERSION;
 pub use membership::{Membership, OwnRegistration, Registration};
 pub use peer::{ClusterPin, Peer, PeerSettings, Peers};

@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use anabranch_model::{Error, Principal, Result, TokenId, codec};
+use anabranch_model::{Error, Result, TokenId, codec};
 use anabranch_platform::Lull;
 use bytes::Bytes;
 
@@ -13,7 +13,7 @@ use super::charge::Charge;
 use super::frame::{CallId, Frame, Header, Kind};
 use super::outbox::Head;
 use super::session::{Cost, Credit, Session};
-use super::{Call, Method, Peer};
+use super::{Call, Method, Peer, Trusted};
 use crate::calls::administrative;
 
 pub struct Inbound<C> {
@@ -47,11 +47,6 @@ impl<C> Clone for Encoded<C> {
 }
 
 impl<C: Call> Responder<C> {
-    /// `None` unless its caller was let in by a token.
-    pub fn principal(&self) -> Option<&Arc<Principal>> {
-        self.debt.session.answering.principal.as_ref()
-    }
-
     pub fn reply(self, reply: &C::Reply) {
         self.reply_with(reply, &[]);
     }
@@ -208,6 +203,11 @@ impl Unparsed {
         self.debt.session.answering.who.token
     }
 
+    /// `None` if its caller has a token.
+    pub fn trusted(&self) -> Option<Trusted> {
+        self.token().is_none().then_some(Trusted(()))
+    }
+
     pub fn method(&self) -> Method {
         self.frame.header.method
     }
@@ -218,10 +218,6 @@ impl Unparsed {
 
     pub fn peek<C: Call>(&self) -> Result<C> {
         codec::decode(&self.frame.head)
-    }
-
-    pub fn amend<C: Call>(&mut self, request: &C) {
-        self.frame.head = codec::encode(request).into();
     }
 
     pub fn set_body(&mut self, body: Bytes) {

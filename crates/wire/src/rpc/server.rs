@@ -166,7 +166,7 @@ impl Server {
             return;
         };
         let Admitted { seat, guest } = admitted;
-        let answering = Answering::new(who, guest.as_ref().map(|it| it.principal.clone()), &self.access_log);
+        let answering = Answering::new(who, &self.access_log);
         let session = Arc::new(Session::new(&self.hello(), answering, seat, socket.damper.clone()));
         let (server, attended) = (self.clone(), session.clone());
         let mut attend =
@@ -451,10 +451,10 @@ impl Server {
                 if !session.answering.is_node() {
                     call.log_if_administrative();
                 }
-                match (self.screen(session, guest, &mut call).await, self.handlers.get(&method.service)) {
-                    (Ok(()), Some(handle)) => handle(call),
-                    (Ok(()), None) => call.turn_away_as_unserved(),
-                    (Err(error), _) => call.fail(&error),
+                match (self.screen(session, guest, call).await, self.handlers.get(&method.service)) {
+                    (Some(call), Some(handle)) => handle(call),
+                    (Some(call), None) => call.turn_away_as_unserved(),
+                    (None, _) => {}
                 }
             }
             Kind::Credit => session.add_credit(id, credit_bytes.into()),
@@ -472,19 +472,15 @@ impl Server {
         Ok(())
     }
 
-    async fn screen(
-        &self,
-        session: &Session,
-        guest: Option<&Guest>,
-        call: &mut Unparsed,
-    ) -> Result<(), Error> {
+    async fn screen(&self, session: &Session, guest: Option<&Guest>, call: Unparsed) -> Option<Unparsed> {
         if session.seat.as_ref().is_some_and(|seat| seat.has_too_many_calls()) {
             self.env.count("call_over_limit");
-            return Err(Error::Unavailable("the server has too many calls in hand".into()));
+            call.fail(&Error::Unavailable("the server has too many calls in hand".into()));
+            return None;
         }
         match guest {
             Some(Guest { gate, id, principal, .. }) => gate.screen(*id, principal, call).await,
-            None => Ok(()),
+            None => Some(call),
         }
     }
 }

@@ -70,8 +70,8 @@ impl Gate for OpenGate {
         std::future::pending().await
     }
 
-    async fn screen(&self, _: CallerId, _: &Principal, _: &mut Unparsed) -> Result<()> {
-        Ok(())
+    async fn screen(&self, _: CallerId, _: &Arc<Principal>, call: Unparsed) -> Option<Unparsed> {
+        Some(call)
     }
 }
 
