@@ -55,10 +55,11 @@ One seed decides a whole simulated run, and the trace is a hash of every poll an
 the node's part of an assignment now comes before the shard's, and the tasks are started in another order. So the old code was given just those reorderings, and compared with the new.
 
 The traces were equal for 12 seeds of `pipeline`, 6 of `copies` and 4 of `stateful`. For 6 each of `redelivery` and `restore`, the simulated time and the number of polls were equal,
-but some secure seeds' hashes were not.
+and so were the logs of the three seeds of each that were compared. But three of those six hashes differed.
 
 The comparison found two things that reading had not. Making the RPC server starts a task, so where it is made matters. And the first draft counted a call as load before
-its rights were checked, where the old code counted it after.
+its rights were checked, where the old code counted it after. That is the likely cause of those hashes, since hosts report their load.
+It has been put back, but the comparison was not repeated.
 
 Two differences remain. A host without a datagram socket no longer starts two tasks that ended at once, which reshuffles the `offline` scenarios.
 And the end of a salvage that has nothing to read now waits for the client to have room, as every other delivery does.
