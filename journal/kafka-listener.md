@@ -66,6 +66,9 @@ Older clients must not misread a topic, so `OpenStream` refuses one, and a clien
 ## Hostile bytes
 
 The protocol's library allocates for any list that claims no more elements than there are bytes left. An element takes up to a hundred times its bytes, so a request of 16 MiB could take over a gigabyte. Requests are therefore decoded from a buffer that never admits to more bytes than it has fields left.
+The first version had one pool of memory for all decoded requests. Floods of requests that each named 30,000 to 60,000 partitions or topics raised a 400 MB host's peak from 47 to only 85 MB, but they kept that pool for over a minute after their clients had gone, and kcat got no metadata.
+Wide requests now have a pool of their own, a small one needs none, and a request ends with its connection. A few clients that stall can still keep large requests and replies waiting, for 30 s at a time.
+
 The library's decompression has no limit, and its records drop a repeated header, so batches are checked by `crates/records`. The simulator's client does use the library's records, which makes the two check each other.
 
 ## For the later stages

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use anabranch_platform::Socket;
 use bytes::Bytes;
 use kafka_protocol::messages::ApiKey;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{
+    AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader,
+};
 use tokio::sync::{mpsc, watch};
 
 use crate::api::{self, Pending, Session};
@@ -30,21 +32,34 @@ pub async fn serve(broker: Arc<Broker>, Socket { reader, writer, peer, .. }: Soc
 
 async fn take_requests(
     session: &Arc<Session>,
-    mut reader: impl AsyncRead + Unpin,
+    mut reader: impl AsyncBufRead + Unpin,
     sender: mpsc::Sender<Pending>,
     unanswered: &watch::Sender<usize>,
 ) -> Result<Infallible, Close> {
-    let mut count = unanswered.subscribe();
+    let (env, mut count) = (&session.broker.env, unanswered.subscribe());
     loop {
         let frame = read_frame(&session.broker, &mut reader).await?;
         let is_pipelined = frame.header()?.key == ApiKey::Produce;
         unanswered.send_modify(|count| *count += 1);
         let fills_window = *count.borrow() >= PRODUCER_WINDOW;
-        let taken = api::take(session, frame, fills_window).await;
-        sender.send(taken.inspect_err(|_| session.broker.env.count("kafka_request_not_understood"))?).await?;
-        if !is_pipelined {
-            count.wait_for(|count| *count == 0).await?;
+        let serve = async {
+            let taken = api::take(session, frame, fills_window).await;
+            sender.send(taken.inspect_err(|_| env.count("kafka_request_not_understood"))?).await?;
+            count.wait_for(|count| is_pipelined || *count == 0).await?;
+            Ok::<_, Close>(())
+        };
+        // A producer that wants no answer may leave at once, and its batches are still stored.
+        tokio::select! {
+            biased;
+            served = env.timeout(REQUEST_TIMEOUT, serve) => served.ok_or("a request took too long")??,
+            () = has_left(&mut reader), if !is_pipelined => return Err("the client has left".into()),
         }
+    }
+}
+
+async fn has_left(reader: &mut (impl AsyncBufRead + Unpin)) {
+    if reader.fill_buf().await.is_ok_and(|next| !next.is_empty()) {
+        std::future::pending().await
     }
 }
 

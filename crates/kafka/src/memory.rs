@@ -6,11 +6,15 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::tuning::UNCOUNTED_BYTES;
+
 pub struct Memory {
     /// For the bytes of requests that are not small.
     pub large_requests: Pool,
-    /// For small requests, and for what any request takes once it is decoded.
-    pub requests: Pool,
+    /// For what a request with many fields takes once it is decoded.
+    pub wide_requests: Pool,
+    /// For the other Produce requests, of which a connection can have many.
+    pub produce_requests: Pool,
     pub replies: Pool,
     /// For replies that must be read from the store, which holds up no others if it is slow.
     pub scans: Pool,
@@ -19,8 +23,9 @@ pub struct Memory {
 impl Memory {
     /// They have half of the listener's memory. The rest is for its partitions.
     pub fn new(memory_bytes: usize) -> Self {
-        let [large_requests, requests, replies, scans] = [(); 4].map(|()| Pool::new(memory_bytes / 8));
-        Self { large_requests, requests, replies, scans }
+        let [large_requests, wide_requests, produce_requests, replies, scans] =
+            [(); 5].map(|()| Pool::new(memory_bytes / 10));
+        Self { large_requests, wide_requests, produce_requests, replies, scans }
     }
 }
 
@@ -30,7 +35,8 @@ pub struct Pool {
 }
 
 /// It is given back when dropped.
-pub struct Room(OwnedSemaphorePermit);
+#[derive(Default)]
+pub struct Room(Option<OwnedSemaphorePermit>);
 
 impl Pool {
     fn new(bytes: usize) -> Self {
@@ -41,12 +47,17 @@ impl Pool {
     /// Whatever is larger than the pool has it all to itself.
     pub async fn take(&self, bytes: usize) -> Room {
         let taken = self.room.clone().acquire_many_owned(bytes.min(self.bytes) as u32);
-        Room(taken.await.expect("a pool is never closed"))
+        Room(Some(taken.await.expect("a pool is never closed")))
+    }
+
+    /// For something of which a connection has only one at a time.
+    pub async fn take_unless_small(&self, bytes: usize) -> Room {
+        if bytes > UNCOUNTED_BYTES { self.take(bytes).await } else { Room::default() }
     }
 }
 
 impl Room {
     pub fn shrink_to(&mut self, bytes: usize) {
-        drop(self.0.split(self.0.num_permits().saturating_sub(bytes)));
+        self.0.iter_mut().for_each(|held| drop(held.split(held.num_permits().saturating_sub(bytes))));
     }
 }

@@ -9,7 +9,7 @@ use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
 use kafka_protocol::protocol::{Decodable, Encodable};
 
 use crate::memory::{Memory, Room};
-use crate::tuning::{MAX_REQUEST_FIELDS, MEMORY_BYTES_PER_FIELD};
+use crate::tuning::{MAX_REQUEST_FIELDS, MEMORY_BYTES_PER_FIELD, UNCOUNTED_BYTES};
 
 /// Why a connection is closed. Kafka's protocol has no reply to a request that cannot be understood.
 #[derive(Debug)]
@@ -68,9 +68,13 @@ impl Frame {
             Ok::<_, Close>((R::decode(&mut fields, version)?, MAX_REQUEST_FIELDS - fields.left))
         };
         // It is decoded twice, so that it takes only its bytes while it waits for room.
-        let fields = decode()?.1;
-        let own_bytes = if self.room.is_none() { self.bytes.len() } else { 0 };
-        let room = memory.requests.take(own_bytes + fields * MEMORY_BYTES_PER_FIELD).await;
+        let decoded_bytes = decode()?.1 * MEMORY_BYTES_PER_FIELD;
+        let bytes = decoded_bytes + if self.room.is_none() { self.bytes.len() } else { 0 };
+        let room = match key {
+            _ if decoded_bytes > UNCOUNTED_BYTES => memory.wide_requests.take(bytes).await,
+            ApiKey::Produce => memory.produce_requests.take(bytes).await,
+            _ => Room::default(),
+        };
         Ok((decode()?.0, Arc::new((self.room, room))))
     }
 }

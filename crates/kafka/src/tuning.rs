@@ -12,7 +12,9 @@ pub const MEMORY_BYTES_PER_FIELD: usize = 64;
 /// A request up to this size is read before room is found for it, so a stalled sender of one holds up no one else.
 pub const SMALL_REQUEST_BYTES: usize = 32 << 10;
 pub const READ_BUFFER_BYTES: usize = 8 << 10;
-pub const MEMORY_BYTES_PER_CONNECTION: usize = 48 << 10;
+/// A decoded request or a reply up to this size counts as part of its connection, so no other client can hold it up.
+pub const UNCOUNTED_BYTES: usize = 16 << 10;
+pub const MEMORY_BYTES_PER_CONNECTION: usize = READ_BUFFER_BYTES + SMALL_REQUEST_BYTES + 2 * UNCOUNTED_BYTES;
 /// A frame that has begun must get through in this time, since it holds room that others may be waiting for.
 pub const FRAME_TIMEOUT: Duration = Duration::from_secs(30);
 /// As in Kafka, whose clients close theirs a minute sooner.
@@ -23,6 +25,8 @@ pub const PIPELINED_REQUESTS: usize = 128;
 pub const PRODUCER_WINDOW: usize = 5;
 /// Whatever a request asks for, it is kept no longer than this.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// Any client has given up by then, and a request that names thousands of topics could otherwise go on for much longer.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// A fetch gives no more than this, unless its first batch is larger.
 pub const MAX_FETCH_BYTES: usize = 8 << 20;

@@ -1,7 +1,7 @@
 //! A real Kafka client, kcat, against real hosts.
 
-use std::io::Write;
-use std::net::TcpListener;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 
 use anabranch_processes::{Plan, Port, Role, wait_for};
@@ -106,6 +106,41 @@ fn kcats_records_are_stored_once_and_in_order_through_scales_and_killed_hosts() 
     assert!(kcat(&brokers, "", "-C -E -t numbers -e -q -f %o=%s\\n") == expected);
 }
 
+/// A Produce request for partition 0 of the topic `t`, which says that it has so many partitions' batches.
+fn produce_request(partitions: u32, rest: &[u8]) -> Vec<u8> {
+    let start = b"\0\0\0\x03\0\0\0\0\0\0\xff\xff\0\x01\0\0\x03\xe8\0\0\0\x01\0\x01t";
+    let length = (start.len() + 4 + rest.len()) as u32;
+    [&length.to_be_bytes()[..], start, &partitions.to_be_bytes(), rest].concat()
+}
+
+#[test]
+fn requests_that_would_unpack_to_gigabytes_take_little_memory() {
+    let mut shell = Shell::with_plan(&[], |plan| Plan { kafka: Some(Vec::new()), hosts: 1, ..plan });
+    shell.run("stream create t --partitions 1");
+    // Each block of this zstd frame is 128 KiB of zeros.
+    let mut summed =
+        [&[0, 4][..], &[0; 38], b"\x28\xb5\x2f\xfd\0\x50", &b"\x02\0\x10\0".repeat(16_000)].concat();
+    summed.extend(b"\x01\0\0");
+    let (length, checksum) = (summed.len() as u32 + 9, anabranch_model::Checksum::of(&summed).0);
+    let batch =
+        [&[0; 8][..], &length.to_be_bytes(), &[0, 0, 0, 0, 2], &checksum.to_be_bytes(), &summed].concat();
+    let bomb = produce_request(1, &[&[0; 4][..], &(batch.len() as u32).to_be_bytes(), &batch].concat());
+    let long_list = produce_request(1_700_000, &vec![0; 8 * 1_700_000]);
+
+    let host = shell.node(Role::Host, 0);
+    let (address, before_bytes) = (host.kafka.clone().unwrap(), host.process.peak_memory_bytes().unwrap());
+    let answer = |request: &[u8]| {
+        let (mut socket, mut answer) = (TcpStream::connect(address.as_str()).unwrap(), [0; 25]);
+        socket.write_all(request).and_then(|()| socket.read_exact(&mut answer)).ok().map(|()| answer[24])
+    };
+    const MESSAGE_TOO_LARGE: u8 = 10;
+    wait_for("the bomb's refusal", || Ok(answer(&bomb).filter(|code| *code == MESSAGE_TOO_LARGE))).unwrap();
+    assert_eq!(answer(&long_list), None);
+    let grown_mb = (host.process.peak_memory_bytes().unwrap() - before_bytes) >> 20;
+    assert!(grown_mb < 120, "{grown_mb} MB");
+    assert!(kcat(address.as_str(), "", "-C -t t -e -q").is_empty());
+}
+
 #[test]
 fn up_says_where_kafkas_clients_connect_and_leaves_a_port_that_is_taken() {
     let (native, taken) = (Port::reserve().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
@@ -123,7 +158,7 @@ fn up_says_where_kafkas_clients_connect_and_leaves_a_port_that_is_taken() {
     kcat(&offered, "hello\n", "-P -t greetings");
     assert_eq!(shell.run("read greetings"), "hello");
     drop(up);
-    wait_for("the listener to stop", || Ok(std::net::TcpStream::connect(&offered).err())).unwrap();
+    wait_for("the listener to stop", || Ok(TcpStream::connect(&offered).err())).unwrap();
 }
 
 #[test]

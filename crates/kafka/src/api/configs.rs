@@ -81,7 +81,7 @@ pub async fn describe(
     broker: Arc<Broker>,
     request: DescribeConfigsRequest,
 ) -> Result<Answer<DescribeConfigsResponse>, Close> {
-    let room = broker.memory.replies.take(request.resources.len() * RESOURCE_BYTES).await;
+    let room = broker.memory.replies.take_unless_small(request.resources.len() * RESOURCE_BYTES).await;
     let mut results = Vec::new();
     for resource in request.resources {
         let configs = describe_one(&broker, &resource).await.map_err(Failure::of_admin_call);

@@ -52,7 +52,7 @@ pub async fn fetch(broker: Arc<Broker>, request: FetchRequest) -> Result<Answer<
 
     // The bytes are there twice while the reply is encoded.
     let (limit_bytes, room) = match cached_bytes(&wanted).map(|bytes| bytes.min(limit_bytes)) {
-        Some(bytes) => (bytes, broker.memory.replies.take(2 * bytes).await),
+        Some(bytes) => (bytes, broker.memory.replies.take_unless_small(2 * bytes).await),
         None => {
             let asked = || wanted.iter().flatten().map(|it| it.limit_bytes);
             let windows_bytes = asked().count().min(SCANS_AT_ONCE) * SCAN_WINDOW_BYTES as usize;

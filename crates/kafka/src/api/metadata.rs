@@ -43,7 +43,7 @@ pub async fn metadata(
     let entries =
         topics.iter().map(|(_, it)| 1 + it.as_ref().map_or(0, |it| it.description.partitions() as usize));
     let (brokers, entries) = (brokers?, entries.sum::<usize>());
-    let room = broker.memory.replies.take((brokers.nodes.len() + entries) * ENTRY_BYTES).await;
+    let room = broker.memory.replies.take_unless_small((brokers.nodes.len() + entries) * ENTRY_BYTES).await;
     let list = |Node { id, host, port }| {
         MetadataResponseBroker::default().with_node_id(id).with_host(host).with_port(port)
     };

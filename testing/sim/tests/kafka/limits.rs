@@ -1,7 +1,7 @@
 //! What a client can make a listener hold, and for how long.
 
 use anabranch_sim::Credential;
-use anabranch_sim::kafka::{self, batch, fetch_request};
+use anabranch_sim::kafka::{self, batch, fetch_request, produce_request};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
 use kafka_protocol::ResponseError::MessageTooLarge;
@@ -48,6 +48,42 @@ fn clients_that_stall_hold_up_no_small_request_and_lose_their_room_in_the_end() 
         );
         assert_eq!(other.fetch(&fetch_request(TOPIC, 0, 1, 1)).await.unwrap().unwrap().records.len(), 1);
         assert!(sender.receive_frame().await.is_err());
+    });
+}
+
+#[test]
+fn requests_that_name_very_many_partitions_hold_up_no_ordinary_one_and_end_with_their_clients() {
+    World::run(1, |world| async move {
+        let (site, mut crowd) = (small_site(&world).await, Vec::new());
+        let mut wide = fetch_request(TOPIC, 0, 0, 1).with_min_bytes(1 << 20).with_max_wait_ms(30_000);
+        wide.topics[0].partitions = vec![wide.topics[0].partitions[0].clone(); 900];
+        for _ in 0..5 {
+            crowd.push(site.connect_to_leader(0).await);
+            crowd.last_mut().unwrap().send(&wide, 12).await.unwrap();
+        }
+        let (mut other, began) = (site.connect_to_leader(0).await, world.elapsed());
+        assert_eq!(other.produce(TOPIC, 0, numbered(7, 0..1)).await.unwrap(), Ok(0));
+        assert_eq!(other.fetch(&fetch_request(TOPIC, 0, 0, 1)).await.unwrap().unwrap().records.len(), 1);
+        drop(crowd);
+        assert_eq!(other.fetch(&wide.with_min_bytes(1)).await.unwrap().unwrap().records.len(), 1);
+        assert!(world.elapsed() - began < SECOND);
+    });
+}
+
+#[test]
+fn a_producer_that_wants_no_answer_can_leave_at_once() {
+    World::run(1, |world| async move {
+        let site = small_site(&world).await;
+        let mut connection = site.connect_to_leader(0).await;
+        for number in 0..10 {
+            connection
+                .send(&produce_request(TOPIC, 0, numbered(7, number..number + 1)).with_acks(0), 11)
+                .await
+                .unwrap();
+        }
+        drop(connection);
+        world.sleep(SECOND).await;
+        assert_eq!(site.agreed(0).await.len(), 10);
     });
 }
 

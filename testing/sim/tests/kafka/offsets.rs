@@ -120,6 +120,38 @@ fn checkpoints_that_are_gone_spoilt_or_of_an_earlier_topic_change_no_offset() {
     });
 }
 
+/// After a restore too, a checkpoint may lie beyond all that its topic has.
+#[test]
+fn a_checkpoint_whose_position_is_not_the_topics_is_ignored() {
+    World::run(1, |world| async move {
+        let site = with_large_batches(&world).await;
+        site.rig.client.create_topic("other", 1, None, Default::default()).await.unwrap();
+        site.scale(2).await;
+        world.sleep(2 * SECOND).await;
+        let checkpoints = site.rig.client.stream(CHECKPOINTS_STREAM).await.unwrap();
+        let saved = checkpoints.latest("orders/0").await.unwrap().unwrap();
+        checkpoints.writer().write("other/0", saved.payload()).await.unwrap().await.unwrap();
+        assert_eq!(
+            site.connect(&site.cluster.seeds[0]).await.offset_at("other", 0, -1).await.unwrap(),
+            Ok(0)
+        );
+    });
+}
+
+#[test]
+fn a_sealed_segment_takes_not_even_a_chains_first_append() {
+    World::run(1, |world| async move {
+        let (site, partition) = (Site::start(&world, 1).await, Partition::new(0, 1).unwrap());
+        let (chain, segment) = (Chain::new(&site.topic, 0), site.topic.known_map().segments[0]);
+        site.scale(2).await;
+        let event = StoredBatch { partition, batch: Batch::gap(1), link: Some(1) }.to_event().unwrap();
+        assert_eq!(
+            chain.append(segment, vec![ChainedEvent { previous: 0, link: 1, is_urgent: false, event }]).await,
+            [Ok(false)]
+        );
+    });
+}
+
 #[test]
 fn a_listener_that_has_fallen_behind_gives_no_old_end_and_calls_no_offset_out_of_range() {
     World::run(1, |world| async move {
