@@ -71,6 +71,13 @@ Wide requests now have a pool of their own, a small one needs none, and a reques
 
 The library's decompression has no limit, and its records drop a repeated header, so batches are checked by `crates/records`. The simulator's client does use the library's records, which makes the two check each other.
 
+## What was checked
+
+- 88 seeds of the simulated storm kept every offset. Kafka's verifiable producer and confluent-kafka each sent 60,000 records while hosts were killed and frozen, and every record was found at its acknowledged offset.
+- In the simulator, with a beat of 100 ms, 500 batches of one producer took 9.95 s without the flag that ends the wait, and under 2 s with it.
+- Two of the first twelve mutants survived. The storm never made a chain's first append meet a seal. And a recreated topic rejects its old checkpoints merely because they lie before its head, so the check of their position went untested. Each now has a test of its own.
+- Speed has not been measured, neither beside Kafka nor for the native path.
+
 ## For the later stages
 
 - Every request passes through `api::take`, and `Session` is where a connection's principal belongs. `run` refuses a secure cluster until then.

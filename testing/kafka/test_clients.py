@@ -65,7 +65,9 @@ def test_confluent_kafkas_records_stay_at_their_offsets_through_faults(cluster: 
     with cluster.faults("numbers") as struck:
         for _ in range(3000):
             for number in range(count, count := count + 20):
-                producer.produce("numbers", str(number), str(number % 97), callback=lambda *it: reports.append(it))
+                producer.produce(
+                    "numbers", str(number), str(number % 97), callback=lambda *it: reports.append(it)
+                )
             producer.poll(0)
             time.sleep(0.01)
     assert producer.flush(120) == 0 and len(struck) >= 3
@@ -78,7 +80,9 @@ def test_confluent_kafkas_records_stay_at_their_offsets_through_faults(cluster: 
 @pytest.mark.parametrize("codec", CODECS)
 def test_java_and_librdkafka_read_each_others_batches(cluster: Cluster, tmp_path: Path, codec: str) -> None:
     (tmp_path / "producer").write_text(f"compression.type={codec}\nlinger.ms=200")
-    cluster.tool("VerifiableProducer", f"--topic both --max-messages 5000 --command-config {tmp_path}/producer")
+    cluster.tool(
+        "VerifiableProducer", f"--topic both --max-messages 5000 --command-config {tmp_path}/producer"
+    )
     producer = Producer({"bootstrap.servers": cluster.brokers, "compression.type": codec})
     for number in range(5000, 10000):
         producer.produce("both", str(number))
@@ -98,7 +102,9 @@ def test_keys_headers_times_and_tombstones_come_back_as_they_were_sent(cluster: 
     assert [(it.key(), it.value(), it.timestamp()[1]) for it in messages] == sent
     assert all(it.headers() == headers for it in messages)
     reader = consumer(cluster)
-    found = [reader.offsets_for_times([TopicPartition("kinds", 0, it)])[0].offset for it in (1000, 3001, 9001)]
+    found = [
+        reader.offsets_for_times([TopicPartition("kinds", 0, it)])[0].offset for it in (1000, 3001, 9001)
+    ]
     assert found == [0, 2, -1]
     assert reader.get_watermark_offsets(TopicPartition("kinds", 0)) == (0, 3)
 
