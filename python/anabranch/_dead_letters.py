@@ -1,8 +1,15 @@
 """Which exceptions make a dead letter: those that the program has named, unless the store caused them."""
 
+import asyncio
+from contextvars import ContextVar
+
 from .errors import AnabranchError, RefusedError, WaitTimeoutError, _CallCancelledError
 
 Named = type[Exception] | tuple[type[Exception], ...]
+
+# The calls of the running code's dead-letter block that still wait for the cluster, or did when they were
+# cancelled. A timeout around a task group, a shield or `as_completed` does not have them among its causes.
+unanswered_calls: ContextVar[set[int] | None] = ContextVar("anabranch_unanswered_calls", default=None)
 
 # Python 3.10 has no groups, and a library may have brought its own.
 _CATCH_ALLS = {"BaseException", "Exception", "BaseExceptionGroup", "ExceptionGroup"}
@@ -32,6 +39,8 @@ def _is_named(error: BaseException, on: Named) -> bool:
 
 def _is_the_stores(error: BaseException) -> bool:
     """A plain `RefusedError` says that the request itself was wrong, which an event can be to blame for."""
+    if unanswered_calls.get() and isinstance(error, (TimeoutError, asyncio.TimeoutError)):
+        return True
     kinds = AnabranchError, WaitTimeoutError, _CallCancelledError
     return isinstance(error, kinds) and type(error) is not RefusedError
 

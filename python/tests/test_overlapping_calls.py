@@ -538,6 +538,54 @@ def test_the_programs_own_timeout_makes_no_dead_letter_if_it_ends_a_wait_for_the
     assert numbers(client, output) == ([] if waits_for_the_store else [0])
 
 
+async def time_out_in_a_task_group(call: asyncio.Task[Any]) -> None:
+    async def work() -> None:
+        await call
+
+    async def in_a_group() -> None:
+        if sys.version_info >= (3, 11):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(work())
+                await asyncio.sleep(600)
+        else:
+            pytest.skip("Python 3.10 has no task groups")
+
+    await asyncio.wait_for(in_a_group(), 0.001)
+
+
+async def time_out_in_a_shield(call: asyncio.Task[Any]) -> None:
+    await asyncio.wait_for(asyncio.shield(call), 0.001)
+
+
+async def time_out_in_as_completed(call: asyncio.Task[Any]) -> None:
+    for result in asyncio.as_completed([call], timeout=0.001):
+        await result
+
+
+@pytest.mark.parametrize("waits_for_the_store", [False, True])
+@pytest.mark.parametrize(
+    "time_out", [time_out_in_a_task_group, time_out_in_a_shield, time_out_in_as_completed]
+)
+def test_a_timeout_that_has_no_cause_makes_no_dead_letter_while_a_call_of_its_block_is_unanswered(
+    one_event: OneEvent,
+    cluster: Cluster,
+    client: Client,
+    output: str,
+    time_out: Callable[[asyncio.Task[Any]], Awaitable[None]],
+    waits_for_the_store: bool,
+) -> None:
+    async def work(batch: aio.Batch, event: Event) -> None:
+        async with batch.or_dead_letter(event, output, on=NAMED):
+            reader = await (await aio.connect(cluster.address)).reader(output)
+            waiting = asyncio.create_task(reader.read() if waits_for_the_store else asyncio.sleep(600, []))
+            await asyncio.sleep(0)
+            await time_out(waiting)
+
+    with suppress(asyncio.TimeoutError):
+        one_event(work)
+    assert numbers(client, output) == ([] if waits_for_the_store else [0])
+
+
 @pytest.mark.parametrize("change", ["pop", "__delitem__", "setdefault"])
 def test_a_change_that_is_refused_in_its_lookup_leaves_its_batch_unfinished(
     one_event: OneEvent, change: str
