@@ -14,3 +14,18 @@
 | `blame.rs`, `unfinished.rs`, `cancellations.rs`, `dead_letters.rs` and `unruly/` in the client's tests | Their blocks give a `Verdict`. The test of a wrapped error now requires the block's own error back. The unruly payer no longer repeats a cancelled write, and relies on the abort. It drops one write in 8, since one in 2 would leave few transactions to commit. |
 | `test_tasks_use_state_while_others_wait_in_a_write`, and both stages of the audit's `python.py` | Have `explicit_finish`. |
 | `test_an_exception_after_the_last_event_commits_nothing` | Writes every event in its loop, where it wrote the first after the loop. |
+
+## Review (model-labelled)
+
+A reviewer who wrote none of these read their diffs, and ran 28 other forms of a stage on real processes.
+
+| tests | verdict |
+| --- | --- |
+| The forms of `test_copies.py` that write | Stricter. They also check the output and the group's position, and nine expected failures now pass. |
+| Its seven forms that never write | **Weaker.** They need `explicit_finish`, and without it the same programs now commit past events. That is [bug 1801](../bugs/1801-copy-that-is-seldom-written-from.md). |
+| Its sound forms | Weaker for the thirteen that need the option, which is the announced break. |
+| The tests of failed and cancelled writes, and the hasty payer | Stricter. The last part of `test_a_transaction_never_goes_on_without_a_tasks_write` requires an abort exactly when the write failed. |
+| The three tests of a discarded error of the store | **Weaker,** as the table says: they now require the letter that they forbade. The other tests of dead letters are as strict, and name more exceptions than they need. |
+| The unruly application | As strict. Its stage now says when it has finished, so only its blocking stage tries the default rule. A repeat at the sink would still fail it, since waiting cannot cure one. |
+| The Rust unruly payer | As strict in its assertions. It drops a quarter as many writes, and each drop now tries the abort. |
+| The rest, and `hands_over_despite_a_write_after_every_commit`, which the table omits | As strict, and that one is stricter. |
