@@ -132,14 +132,18 @@ impl OfflineBackup {
         gaps: &Gaps,
     ) -> Result<Saved> {
         self.watch(cluster, cluster.await_takeovers(client, containers, &self.progress)).await?;
-        if self.accepts_loss {
-            tokio::select! {
-                biased;
-                accepted = self.accept_losses(cluster, client, gaps) => accepted?,
-                never = gaps.give_up_pieces(&self.target.env, client) => match never {},
+        let saved = async {
+            if self.accepts_loss {
+                tokio::select! {
+                    biased;
+                    accepted = self.accept_losses(cluster, client, gaps) => accepted?,
+                    never = gaps.give_up_pieces(&self.target.env, client) => match never {},
+                }
             }
-        }
-        let saved = self.watch(cluster, self.back_up(client)).await;
+            self.watch(cluster, self.back_up(client)).await
+        };
+        // Either step is refused once the logs are found to disagree, and only the status says how they do.
+        let saved = saved.await;
         client.status().await?.read_only.map_or(saved, |evidence| Err(out_of_step(&evidence)))
     }
 

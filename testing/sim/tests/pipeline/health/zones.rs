@@ -81,7 +81,6 @@ fn a_zone_that_freezes_stalls_clients_no_longer_than_one_machine_would() {
 }
 
 #[test]
-#[should_panic(expected = "a Write took")] // Known bug 1540
 fn a_zone_that_loses_power_stalls_clients_no_longer_than_one_machine_would() {
     lose_a_zone(|trial, zone| {
         trial.rig.deployment.cluster.processes_in(zone).iter().for_each(|process| process.lose_power());
@@ -111,7 +110,6 @@ fn no_client_lingers_in_a_zone_that_is_cut_off() {
 const SEEDS_WITH_A_LATE_WRITE: [u64; 2] = [14, 17];
 
 #[test]
-#[should_panic(expected = "a Write took")] // Known bug 1540
 fn no_write_is_late_after_a_zone_is_cut_off() {
     for seed in SEEDS_WITH_A_LATE_WRITE {
         lose_a_zone_at(seed..seed + 1, cut_off_from_other_servers);
