@@ -5,6 +5,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 
 ## Start here
 
+- [unfinished](unfinished/README.md): work that is kept as patches, and what each lacks.
 - [job-and-target](job-and-target.md): the pipeline that it is built for, and how its goals rank.
 
 ## The log

@@ -39,7 +39,7 @@ The check of the documents' test names moved to the mutants' crate, where it nee
 | pytest | 3, and 73 s on six workers | all |
 | the wheel, with Python's lint | 13 | all |
 
-The simulator is therefore the limit, and 12 minutes is doubtful on 32 cores: its work alone is about nine, after the build. The whole has not been timed on a quiet machine.
+The simulator is therefore the limit, and 12 minutes is doubtful on 32 cores: its work alone is about nine, after the build. One run from a fresh clone took **22 minutes**, with about four of the 32 cores busy with other work: 406 s to build the test programs, and 911 s for the simulated tests. So the aim is missed.
 It gets five eighths of the cores at idle priority, and all of them once the real-clock stages end. Those each have an eighth to themselves, and may take the simulator's, since fixed shares would deny a cluster the bursts that its tests were written with.
 
 ## What did not pay

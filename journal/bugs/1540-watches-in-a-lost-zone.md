@@ -14,3 +14,5 @@ The mark hides any other miss in that test, which is **weaker**. Its siblings fo
 
 `no_client_lingers_in_a_zone_that_is_cut_off` then had writes of 917 and 830 ms, at seeds 14 and 17 of its 28. Those two seeds are now in `no_write_is_late_after_a_zone_is_cut_off`, which is expected to fail, and so stops at the first. That is **weaker** too, and they must go back with the fix.
 They were not traced. Both tests passed at d55608fc, so the fixes of bugs 1450 to 1456 may have made late writes likelier, and not only shifted the draws.
+
+Both tests pass since later changes shifted their draws, so their marks are gone and their seeds and limits hold again. Nothing has fixed the cause.
