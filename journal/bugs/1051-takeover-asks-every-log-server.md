@@ -1,6 +1,6 @@
 # Bug 1051: a takeover asks every log server
 
-The test of a choked owner among 80 hosts found it, when other changes shifted its draws. It is open.
+The test of a choked owner among 80 hosts found it, when other changes shifted its draws. It is **fixed**: with [keepers](../keepers.md), a takeover surveys the log's own servers and the nearest nine.
 
 ## How it showed
 
@@ -12,4 +12,4 @@ That takeover took 219 ms, where an idle one takes 8. It asks all 80 log servers
 
 ## Test
 
-`latency_is_soon_normal_after_a_choke_of_an_owner_among_80_hosts` is the older test under a shorter name, with the same seed and limits. It is now expected to fail.
+`latency_is_soon_normal_after_a_choke_of_an_owner_among_80_hosts` is the older test under a shorter name, with the same seed and limits. It passes again.

@@ -31,6 +31,6 @@ In 35 of those runs a storm had left so many disks in doubt that the command ref
 ## Cost and limits
 
 Tokens and quotas are lost. All folders and all containers' indexes must fit one machine, and no large cluster has been tried. One missing object fails the whole backup.
-Too low a `--log-servers` goes unnoticed if a folder is also counted as missing, or the omitted servers made few marks. So do old copies of all the folders, and a wrong `--security`.
+Since there are [keepers](../keepers.md), the folders name those and the members of open ledgers, and a count that leaves one out is refused. With the folders of earlier releases, too low a `--log-servers` goes unnoticed if a folder is also counted as missing, or the omitted servers made few marks. So do old copies of all the folders, and a wrong `--security`.
 
 Later tests found [bug 1396](1396-offline-backup-of-read-only-folders.md) and [bug 1397](1397-offline-backup-misses-a-lost-end.md).

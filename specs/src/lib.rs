@@ -1,15 +1,14 @@
 //! Models of Anabranch's protocols. They share no code with the servers. See `README.md`.
 
-pub mod absent_servers;
 pub mod check;
 pub mod commit;
 pub mod early_reads;
 pub mod group;
+pub mod keepers;
 pub mod ledger;
 pub mod overlap;
 pub mod requests;
 mod set;
-pub mod stale_registry;
 pub mod state;
 
 pub use set::Set;

@@ -19,7 +19,8 @@ use tokio::sync::watch;
 
 use crate::FailureDomains;
 use crate::LogSettings;
-use crate::witnesses::Witnesses;
+use crate::keepers::Keepers;
+use crate::mark_check::MarkCheck;
 
 /// The process that will own logs.
 #[derive(Clone, Debug)]
@@ -45,13 +46,14 @@ pub struct LogClient {
     controllers_machines: watch::Receiver<BTreeSet<Machine>>,
     pub(crate) avoided: watch::Sender<BTreeSet<NodeName>>,
     pub(crate) links: Links,
-    pub(crate) witnesses: Witnesses,
+    pub(crate) marks: MarkCheck,
+    pub(crate) keepers: Keepers,
     /// Reads and repairs have connections of their own, so that they never hold up an acknowledgement.
     bulk: Arc<Peers>,
     prompt: Arc<Peers>,
     lacks_registry: Arc<AtomicBool>,
     cannot_write: Arc<AtomicBool>,
-    _registry_watches: Arc<[Task; 2]>,
+    _registry_watches: Arc<[Task; 3]>,
 }
 
 impl LogClient {
@@ -111,9 +113,10 @@ impl LogClient {
             settings.rpc_timeout,
             cannot_write.clone(),
         ));
-        let witnesses = Witnesses::default();
-        registry.keep_incarnations_known();
         let (bulk, prompt) = (peers(env), peers(&urgent));
+        let (keepers, known, callers) = (Keepers::follow(registry, cluster), roster.clone(), prompt.clone());
+        let keeper_watch = env
+            .spawn(keepers.clone().watch_reach(env.clone(), move |it| peer(&known.borrow(), &callers, it)));
         Self {
             env: env.clone(),
             registry: registry.clone(),
@@ -126,12 +129,13 @@ impl LogClient {
             controllers_machines,
             avoided: watch::Sender::default(),
             links: Links::new(env),
-            witnesses,
+            marks: MarkCheck::default(),
+            keepers,
             bulk,
             prompt,
             lacks_registry,
             cannot_write,
-            _registry_watches: [task, write_watch].into(),
+            _registry_watches: [task, write_watch, keeper_watch].into(),
         }
     }
 
@@ -154,14 +158,18 @@ impl LogClient {
         &self.registration
     }
 
-    /// Whether the registry has stopped answering this process's reads, or its writes. Its logs go on, but cannot be
-    /// truncated or rolled.
+    /// Whether the registry has stopped answering this process's reads or its writes, or most keepers have. Its logs go on,
+    /// but cannot be truncated or rolled.
     pub fn lacks_registry(&self) -> bool {
         self.lacks_registry.load(Relaxed) || self.cannot_write()
     }
 
     pub(crate) fn cannot_write(&self) -> bool {
-        self.cannot_write.load(Relaxed)
+        self.cannot_write.load(Relaxed) || self.lacks_keepers()
+    }
+
+    pub fn lacks_keepers(&self) -> bool {
+        self.keepers.are_out_of_reach()
     }
 
     /// Waits until this process has shown that it can write to the registry, as it must to claim a log.
@@ -171,7 +179,7 @@ impl LogClient {
 
     /// Fails if the registry lacks something that it has confirmed to a log server that this process has heard from.
     pub async fn require_current_registry(&self) -> Result<()> {
-        self.witnesses.marks.require_still_current(&self.registry).await
+        self.marks.require_still_current(&self.registry).await
     }
 
     /// Where calls to log servers are timed.
@@ -205,11 +213,11 @@ impl LogClient {
     }
 
     pub(crate) fn prompt_peer(&self, server: &NodeName) -> Result<Peer> {
-        self.peer(&self.prompt, server)
+        peer(&self.roster.borrow(), &self.prompt, server)
     }
 
     pub(crate) fn bulk_peer(&self, server: &NodeName) -> Result<Peer> {
-        self.peer(&self.bulk, server)
+        peer(&self.roster.borrow(), &self.bulk, server)
     }
 
     /// An address may pass from one server to another, which must then not be counted under both names.
@@ -253,15 +261,14 @@ impl LogClient {
         let records = servers.into_iter().filter_map(|server| roster.get(server));
         BTreeSet::from_iter(records.map(|it| it.zone.as_ref().ok_or(&it.machine))).len()
     }
+}
 
-    /// Only the boot in the registry takes its calls. Another might belong to a cluster of which this one is a copy, and
-    /// a fence or a truncation would do it harm.
-    fn peer(&self, peers: &Peers, server: &NodeName) -> Result<Peer> {
-        let roster = self.roster.borrow();
-        let unknown = || Error::Unavailable(format!("log server {server} is not in the registry"));
-        let record = roster.get(server).ok_or_else(unknown)?;
-        Ok(peers.node(server, &record.address).expect_boot(record.identity.boot).clone())
-    }
+/// Only the boot in the registry takes its calls. Another might belong to a cluster of which this one is a copy, and
+/// a fence or a truncation would do it harm.
+fn peer(roster: &Roster, peers: &Peers, server: &NodeName) -> Result<Peer> {
+    let unknown = || Error::Unavailable(format!("log server {server} is not in the registry"));
+    let record = roster.get(server).ok_or_else(unknown)?;
+    Ok(peers.node(server, &record.address).expect_boot(record.identity.boot).clone())
 }
 
 async fn register(registry: Registry, node: Node, boot: BootId, own: OwnRegistration) -> Result<()> {

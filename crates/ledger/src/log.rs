@@ -46,7 +46,8 @@ impl Log {
         waiting: &(dyn Fn(Wait) + Sync),
     ) -> Result<Self, Stopped> {
         let mut ownership = Ownership::claim(client, id, epoch, if_missing, waiting).await?;
-        let Opened { answers, salvage, tenure } =
+        ownership.consult_keepers(if_missing, waiting).await?;
+        let Opened { answers, salvage } =
             takeover::open_next_ledger(client, id, &mut ownership, waiting).await?;
         let record = Arc::new(ownership.record().clone());
         let ledger: &Ledger = record.ledgers.last().expect("a ledger was just opened");
@@ -72,7 +73,6 @@ impl Log {
             wanted_confirmation: watch::Sender::default(),
             record: watch::Sender::new(record.clone()),
             progress: watch::Sender::new(progress),
-            tenure: Mutex::new(tenure),
             silent: Mutex::new(
                 record.servers().filter(|server| !answers.contains_key(server)).cloned().collect(),
             ),

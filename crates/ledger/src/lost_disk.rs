@@ -19,13 +19,21 @@ const RPC_TIMEOUT: Duration = Duration::from_secs(2);
 /// Gives the logs whose takeovers will no longer wait for `server`. Refuses if it is running, and has lost nothing.
 #[anabranch_platform::boxed]
 pub async fn declare_lost(env: &Env, registry: &Registry, server: &NodeName) -> Result<Vec<LogId>> {
-    let mark = registry.get_patiently::<JournalMark>(server).await?;
-    let mark = mark.ok_or_else(|| Error::NotFound(format!("log server {server}")))?.value.number;
-    let logs = registry.list_patiently::<LogRecord>().await?.entries;
+    let read_mark = async || {
+        let mark = registry.get_patiently::<JournalMark>(server).await?;
+        mark.map(|it| it.value).ok_or_else(|| Error::NotFound(format!("log server {server}")))
+    };
+    let (first, logs) = (read_mark().await?, registry.list_patiently::<LogRecord>().await?.entries);
     let answer = ask_identity(env, registry, server).await?;
+    let mut mark = first;
     if answer.is_none() {
-        let latest = registry.get_patiently::<JournalMark>(server).await?;
-        if latest.is_some_and(|latest| latest.value.number != mark) {
+        mark = read_mark().await?;
+        // One mark may have been on its way when the server stopped. A server that runs and is busy soon makes another.
+        let was_last = async || {
+            env.sleep(RPC_TIMEOUT).await;
+            Ok::<_, Error>(mark.identity == first.identity && read_mark().await? == mark)
+        };
+        if mark != first && !was_last().await? {
             return Err(Error::Invalid(format!(
                 "log server {server} cannot be reached from here, but has just written to the registry; nothing has \
                  been changed. If its data is really gone, stop it and run this again"
@@ -45,7 +53,7 @@ pub async fn declare_lost(env: &Env, registry: &Registry, server: &NodeName) -> 
             "log server {server} answers, and no takeover doubts its disk; nothing has been changed"
         )));
     }
-    let declaration = LostDisk { mark, ledgers };
+    let declaration = LostDisk { mark: mark.number, ledgers };
     // An equal one is written again, because its revision says which restarts it came after.
     registry.put(server, &declaration).await?;
     Ok(declaration.ledgers.into_iter().map(|(log, _)| log).collect())
@@ -71,34 +79,6 @@ pub(crate) async fn lost_members(
         }
     }
     Ok(lost)
-}
-
-/// Those of `servers` that have not been declared lost, or have written to the registry since.
-pub(crate) async fn not_declared_lost(
-    registry: &Registry,
-    mut servers: Vec<NodeName>,
-) -> Result<Vec<NodeName>> {
-    let lost = LostDisk::servers(registry).await?;
-    servers.retain(|server| !lost.contains(server));
-    Ok(servers)
-}
-
-/// The servers whose declarations were made before the last start of a server that `has_answered`.
-///
-/// Such a server may have returned and made a quorum with that one, in a time that both that one and the registry have lost.
-pub(crate) async fn declared_before_a_start(
-    registry: &Registry,
-    has_answered: impl Fn(&NodeName) -> bool,
-) -> Result<BTreeSet<NodeName>> {
-    let (declarations, servers) = futures::try_join!(
-        registry.list_patiently::<LostDisk>(),
-        registry.list_patiently::<LogServerRecord>()
-    )?;
-    let records = servers.entries.into_iter().filter(|(_, it)| has_answered(&it.value.name));
-    // Each start writes the server's record.
-    let last_start = records.map(|(_, it)| it.revision).max();
-    let earlier = declarations.entries.into_iter().filter(|(_, it)| Some(it.revision) < last_start);
-    earlier.map(|(name, _)| name.parse()).collect()
 }
 
 /// Gives `None` if the server does not answer.

@@ -6,16 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anabranch_model::Lsn;
-use anabranch_registry::records::{LogRecord, Member};
+use anabranch_registry::records::LogRecord;
 use anabranch_wire::calls::health::Component;
-use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
+use anabranch_wire::calls::log_server::ReplicaStatus;
 
 use crate::Stopped;
 use crate::ranges::holds_all;
-use crate::settings::quorum;
 use crate::shared::Shared;
 use crate::window::{Follower, Health};
-use crate::witnesses::Testimony;
 
 /// The registry is told of one part in this many more than a snapshot needs, so that it is seldom told again.
 const HEADROOM_SHARE: u64 = 8;
@@ -28,7 +26,7 @@ const HURRIED_SURVEYS: u32 = 10;
 /// That ends so many intervals after their last new request, so a log that stays full costs no more than any other.
 const HURRIED_INTERVALS: u32 = 3;
 
-/// Servers hear of a truncation only once the registry has it, since a takeover goes by the registry.
+/// Servers hear of a truncation only once it is in the record, which a takeover goes by.
 pub(crate) async fn write_truncations(log: &Shared) -> Result<Infallible, Stopped> {
     let mut wanted = log.wanted_truncation.subscribe();
     loop {
@@ -73,12 +71,7 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
         let holders: BTreeSet<_> =
             record.servers().chain(followers.iter().map(|one| &one.member.server)).cloned().collect();
         let servers: Vec<_> = holders.union(&last_surveyed).cloned().collect();
-        let open = record.ledgers.last().expect("an owner has opened one");
-        let (sent, known) = (client.env.now(), Testimony::known_to(client, &open.members));
-        // Without a quorum it may have been fenced unawares.
-        let has_quorum = log.progress.borrow().has_quorum;
-        let still_open = has_quorum.then(|| log.tenure.lock().still_open(open));
-        let request = GetReplicaStatus { still_open, ..log.survey_request() };
+        let (sent, request) = (client.env.now(), log.survey_request());
         log.announced_bytes.store(request.snapshot_bytes, Relaxed);
         let answers = client.survey(request, servers, usize::MAX).await;
         for Follower { member, .. } in &followers {
@@ -90,14 +83,6 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
             answers.values().map(|holdings| holdings.fence).max().filter(|epoch| *epoch > log.epoch)
         {
             return Err(Stopped::Superseded(epoch));
-        }
-        // A takeover leaves the ledger no quorum that is unfenced and has not restarted.
-        let is_unrestarted =
-            |it: &&Member| answers.get(&it.server).is_some_and(|now| now.identity == it.identity);
-        if open.members.iter().filter(is_unrestarted).count() >= quorum(open.copies)
-            && log.record().ledgers.last().is_some_and(|now| now.number == open.number)
-        {
-            *log.tenure.lock() = known;
         }
         // The log may have been truncated further while the survey was out.
         let first = first.max(log.record().start);

@@ -34,7 +34,7 @@ impl LogClient {
     ///
     /// [`ForkGuard`]: anabranch_registry::ForkGuard
     pub async fn guard_against_forks(&self) -> Result<Task<Error>> {
-        let heard = self.witnesses.marks.clone();
+        let heard = self.marks.clone();
         let require = Box::new(move |marks: &_| heard.require_all_heard(marks));
         let guard = self.registry.guard_against_forks(self.cluster, self.address(), require).await?;
         Ok(self.env.spawn(async move { guard.run(IfStale::Wait).await }))

@@ -1,11 +1,15 @@
-//! An owner's hold on its log's record in the registry.
+//! An owner's hold on its log's record.
 //!
-//! Every write requires that the record still names this owner. Once one has found that it does not, the owner
-//! stops for good.
+//! The keepers are the authority. Each version goes to them first, and then to the registry, where all but takeovers read it.
+//! The owner uses it only once both have it. So the registry never has a version that might be given up, and it still has the
+//! last that was used if every keeper is lost.
+//!
+//! Every write requires that no later owner has claimed the log. Once one has found that one has, the owner stops for good.
 
 use anabranch_model::{BootId, Error, LedgerNumber, LogId, OwnerEpoch};
 use anabranch_registry::records::{LogRecord, Owner, stale_registry};
-use anabranch_registry::{Registry, Revision, Swap, Versioned};
+use anabranch_registry::{Revision, Swap, Versioned};
+use anabranch_wire::calls::keepers::{Claim, KeptLog, RecordVersion};
 
 use crate::{LogClient, Wait};
 
@@ -25,7 +29,7 @@ pub enum Stopped {
     Halted(String),
 }
 
-/// What it means if the registry has no ledger of a log. The registry cannot say, since an old backup lacks logs too.
+/// What it means if a log's record has no ledger. The record cannot say, since all its copies may have been lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IfMissing {
     /// The controller's log says that this container is new, so its log cannot have acknowledged any event.
@@ -35,14 +39,16 @@ pub enum IfMissing {
 }
 
 pub(crate) struct Ownership {
-    registry: Registry,
+    client: LogClient,
     log: LogId,
+    claim: Claim,
     record: LogRecord,
     revision: Revision,
     ledger_count: u32,
 }
 
 impl Ownership {
+    /// Claims the log in the registry, which settles a race between two claimants before either disturbs the keepers.
     pub async fn claim(
         client: &LogClient,
         log: LogId,
@@ -50,7 +56,7 @@ impl Ownership {
         if_missing: IfMissing,
         waiting: &(dyn Fn(Wait) + Sync),
     ) -> Result<Self, Stopped> {
-        let (registry, node) = (client.registry.clone(), &client.node);
+        let (registry, node) = (&client.registry, &client.node);
         let claim = BootId(client.env.random());
         let owner = Owner {
             epoch,
@@ -61,7 +67,7 @@ impl Ownership {
         };
         let mut found = registry.get_patiently::<LogRecord>(&log).await?;
         if if_missing == IfMissing::RegistryIsStale && !has_ledger(found.as_ref()) {
-            found = on_missing_log(client, log, waiting).await?;
+            found = await_cluster(client, log, waiting).await?;
         }
         loop {
             let (expected, owner) = (found.as_ref().map(|found| found.revision), owner.clone());
@@ -75,11 +81,47 @@ impl Ownership {
             match registry.swap(&log, expected, &record).await? {
                 Swap::Written(revision) => {
                     let ledger_count = claim.0 as u32 % FIRST_COUNTS;
-                    return Ok(Self { registry, log, record, revision, ledger_count });
+                    let (client, claim) =
+                        (client.clone(), Claim { epoch, made: client.env.wall_clock(), nonce: claim.0 });
+                    return Ok(Self { client, log, claim, record, revision, ledger_count });
                 }
                 Swap::Conflict(other) => found = other,
             }
         }
+    }
+
+    /// Claims the log from the keepers, and goes by their record if that is later than the registry's.
+    pub async fn consult_keepers(
+        &mut self,
+        if_missing: IfMissing,
+        waiting: &(dyn Fn(Wait) + Sync),
+    ) -> Result<(), Stopped> {
+        let kept =
+            self.client.keep(self.log, KeptLog { claim: self.claim, ..KeptLog::default() }, waiting).await?;
+        // Two copies of the registry may each have granted this epoch, and fences tell owners apart only by that.
+        if kept.version.claim.epoch >= self.claim.epoch {
+            return Err(Stopped::Superseded(kept.version.claim.epoch));
+        }
+        if let Some(later) = LogRecord::from_kept(&kept)?.filter(|it| it.version > self.record.version) {
+            // Only one keeper may have it, and an operator can give up only a ledger that the registry has.
+            self.client.env.count("log_record_taken_from_keepers");
+            self.update(|record| *record = LogRecord { owner: record.owner.clone(), ..later }, waiting)
+                .await?;
+        }
+        if if_missing == IfMissing::RegistryIsStale && self.record.ledgers.is_empty() {
+            self.client
+                .stop_at_log_that_went_back(self.log, "it has begun, but its record has no ledger", waiting)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Returns once most keepers have shown that they would take a write.
+    pub async fn check_claim(&self, waiting: &(dyn Fn(Wait) + Sync)) -> Result<(), Stopped> {
+        self.client
+            .keep(self.log, KeptLog { claim: self.claim, ..KeptLog::default() }, waiting)
+            .await
+            .map(drop)
     }
 
     pub fn record(&self) -> &LogRecord {
@@ -93,7 +135,11 @@ impl Ownership {
     }
 
     /// Changes the record, and drops the ledgers that then hold nothing.
-    pub async fn update(&mut self, change: impl FnOnce(&mut LogRecord)) -> Result<(), Stopped> {
+    pub async fn update(
+        &mut self,
+        change: impl FnOnce(&mut LogRecord),
+        waiting: &(dyn Fn(Wait) + Sync),
+    ) -> Result<(), Stopped> {
         let mut record = self.record.clone();
         change(&mut record);
         let empty: Vec<_> = record
@@ -102,7 +148,10 @@ impl Ownership {
             .map(|(ledger, _)| ledger.number)
             .collect();
         record.ledgers.retain(|ledger| !empty.contains(&ledger.number));
-        match self.registry.swap(&self.log, Some(self.revision), &record).await? {
+        record.version = RecordVersion { claim: self.claim, writes: self.record.version.writes + 1 };
+        let registry = &self.client.registry;
+        self.client.keep(self.log, registry.to_kept(&record)?, waiting).await?;
+        match registry.swap(&self.log, Some(self.revision), &record).await? {
             Swap::Written(revision) => {
                 (self.record, self.revision) = (record, revision);
                 Ok(())
@@ -121,8 +170,8 @@ fn has_ledger(record: Option<&Versioned<LogRecord>>) -> bool {
     record.is_some_and(|it| !it.value.ledgers.is_empty())
 }
 
-/// Never ends, unless the ledger is only the controller's first and has yet to be put in place.
-async fn on_missing_log(
+/// For a record that lacks a ledger, which may only be the controller's first that has yet to be put in place. Reads it again.
+async fn await_cluster(
     client: &LogClient,
     log: LogId,
     waiting: &(dyn Fn(Wait) + Sync),
@@ -135,10 +184,5 @@ async fn on_missing_log(
     if found != client.cluster {
         return Err(Error::WrongCluster { what: "the registry".into(), found, expected: client.cluster });
     }
-    let record = registry.get_patiently::<LogRecord>(&log).await?;
-    if !has_ledger(record.as_ref()) {
-        let evidence = "it has begun, but the registry has no ledger of it";
-        client.stop_at_log_that_went_back(log, evidence, waiting).await?;
-    }
-    Ok(record)
+    registry.get_patiently::<LogRecord>(&log).await
 }

@@ -20,9 +20,15 @@ use crate::settings::quorum;
 const STEADY_ROUNDS: usize = 3;
 
 impl LogClient {
-    /// Whether all that a takeover of `log` needs answers: the registry, and a quorum of its servers.
+    /// Whether all that a takeover of `log` needs answers: the registry, most keepers, and a quorum of its servers.
     pub async fn reaches(&self, log: LogId) -> bool {
-        find_acknowledged(self, log).await.is_ok()
+        let (found, has_keepers) = futures::join!(find_acknowledged(self, log), self.reaches_keepers());
+        found.is_ok() && has_keepers
+    }
+
+    /// With `believe_after`, a takeover can do without them.
+    async fn reaches_keepers(&self) -> bool {
+        self.settings.believe_after.is_some() || self.keepers.answer(|it| self.prompt_peer(it)).await
     }
 
     pub async fn reaches_promptly(&self, log: LogId) -> bool {
@@ -34,7 +40,7 @@ impl LogClient {
         let mut allowed = self.settings.rpc_timeout / 4;
         loop {
             self.env.sleep(self.settings.rpc_timeout / 10).await;
-            let (began, mut probe) = (self.env.now(), pin!(find_acknowledged(self, log)));
+            let (began, mut probe) = (self.env.now(), pin!(self.reaches(log)));
             let found = match self.env.timeout(allowed, &mut probe).await {
                 Some(found) => found,
                 None => {
@@ -42,10 +48,10 @@ impl LogClient {
                     probe.await
                 }
             };
-            if found.is_ok() {
+            if found {
                 allowed = allowed.max(2 * (self.env.now() - began));
             }
-            report(found.is_ok());
+            report(found);
         }
     }
 
@@ -54,8 +60,9 @@ impl LogClient {
         let Ok(record) = self.registry.get::<LogRecord>(&log).await else { return Reach::NONE };
         let Some(open) = record.as_ref().and_then(|it| it.value.ledgers.last()) else { return Reach::ALL };
         let members = join_all(open.members.iter().map(|member| ask(self, log, open, &member.server)));
-        let (answers, enough) = futures::join!(members, ask_quorum(self, log, open));
-        Reach::new(enough.is_ok() && !self.cannot_write(), answers.iter().map(Result::is_ok))
+        let (answers, enough, has_keepers) =
+            futures::join!(members, ask_quorum(self, log, open), self.reaches_keepers());
+        Reach::new(enough.is_ok() && has_keepers && !self.cannot_write(), answers.iter().map(Result::is_ok))
     }
 
     /// The members of the open ledger that fail to answer. None is named without the registry.

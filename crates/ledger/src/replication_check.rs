@@ -2,12 +2,11 @@
 //!
 //! It takes no owner's word, so it holds even for a log whose owner is stuck or gone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use anabranch_model::{LogId, Lsn, NodeName, Result, Zone};
-use anabranch_registry::Incarnation;
 use anabranch_registry::records::{Ledger, LogRecord, LogServerRecord, Member};
 use anabranch_wire::calls::log_server::{GetReplicaStatus, ReplicaStatus};
 use futures::FutureExt;
@@ -21,14 +20,6 @@ use crate::survey::Answers;
 use crate::{FailureDomains, LogClient};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
-
-/// Why a log would not go on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lack {
-    Copies,
-    /// No server could show a takeover that the registry has lost nothing.
-    Witness,
-}
 
 impl LogClient {
     /// What the logs lack, if neither `leaving` nor any draining server is counted. A ledger needs all its copies,
@@ -46,7 +37,8 @@ impl LogClient {
         for (log, stored) in logs.entries {
             counts.push(self.count_copies(log.parse()?, stored.value, &roster, leaving, excused.clone()));
         }
-        Ok(join_all(counts).await.into_iter().flatten().collect())
+        let (counts, keepers) = join(join_all(counts), self.pending_for_keepers(&roster, leaving)).await;
+        Ok(counts.into_iter().flatten().chain(keepers?).collect())
     }
 
     /// The servers that do not answer, if `leaving` is one of them. Its going then takes no copy away, so it need not wait
@@ -60,17 +52,15 @@ impl LogClient {
         servers.into_iter().filter(|it| !is_there(&answers) && !answers.contains_key(it)).collect()
     }
 
-    /// What the log would lack without each of `zones`, by what the servers that are `up` say now. A zone that it can do
-    /// without is left out. `would_vouch` says whether a server with these incarnations would be a witness without the zone.
+    /// Those of `zones` without which the log would have too few copies, by what the servers that are `up` say now.
     pub async fn zones_needed_by(
         &self,
         log: LogId,
         record: &LogRecord,
         zones: &BTreeSet<Zone>,
         up: &BTreeSet<NodeName>,
-        would_vouch: impl Fn(&[Incarnation], &Zone) -> bool,
-    ) -> BTreeMap<Zone, Lack> {
-        let Some(open) = record.ledgers.last() else { return BTreeMap::new() };
+    ) -> BTreeSet<Zone> {
+        let Some(open) = record.ledgers.last() else { return BTreeSet::new() };
         let holders = BTreeSet::from_iter(record.servers().filter(|it| up.contains(it)).cloned());
         let answers = self.survey(GetReplicaStatus::checked(log), Vec::from_iter(holders), usize::MAX).await;
         // What a server has let go of since the record was read is truncated, and no loss.
@@ -79,7 +69,7 @@ impl LogClient {
             None => None,
         };
         let (roster, start) = (self.roster(), latest.map_or(record.start, |it| it.value.start));
-        let lack_without = |zone: &Zone| {
+        let is_needed = |zone: &Zone| {
             let answer_of = |server: &NodeName| {
                 roster.get(server)?.zone.as_ref().filter(|it| *it != zone).and(answers.get(server))
             };
@@ -91,14 +81,9 @@ impl LogClient {
             let sound = Vec::from_iter(open.members.iter().filter_map(|Member { server, identity }| {
                 answer_of(server).filter(|it| it.identity == *identity && self.is_staying(server))
             }));
-            if sound.len() < quorum(open.copies) || !record.closed_ledgers().all(has_a_copy_left) {
-                return Some(Lack::Copies);
-            }
-            let is_witness =
-                |it: &&ReplicaStatus| would_vouch(&it.recency.lasting_since_open(open.number), zone);
-            (!sound.iter().any(is_witness)).then_some(Lack::Witness)
+            sound.len() < quorum(open.copies) || !record.closed_ledgers().all(has_a_copy_left)
         };
-        zones.iter().filter_map(|zone| Some((zone.clone(), lack_without(zone)?))).collect()
+        zones.iter().filter(|zone| is_needed(zone)).cloned().collect()
     }
 
     async fn count_copies(

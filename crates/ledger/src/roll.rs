@@ -1,19 +1,19 @@
 //! Moves the log to a new ledger whenever a better set of servers exists.
 //!
-//! A roll begins only once the registry has answered a read. Appends then go to both ledgers until it has answered the
-//! write. So a roll that keeps a quorum of the old members costs no stall, even if the registry fails in the middle of it.
+//! A roll begins only once the keepers and the registry have answered. Appends then go to both ledgers until they have the
+//! new one. So a roll that keeps a quorum of the old members costs no stall, even if they fail in the middle of it.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::{Arc, Once};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Lsn, NodeName};
 use anabranch_platform::Task;
 use anabranch_registry::records::{Ledger, LogRecord, LogServerRecord};
 use anabranch_wire::calls::log_server::GetReplicaStatus;
-use futures::FutureExt;
 use futures::future::try_join_all;
+use futures::{FutureExt, TryFutureExt};
 
 use crate::ensemble::{Candidate, choose, is_better, is_cramped};
 use crate::ranges::holds_all;
@@ -21,8 +21,7 @@ use crate::shared::Shared;
 use crate::survey::Answers;
 
 use crate::window::{Follower, Health};
-use crate::witnesses::{Testimony, confirm_ownership};
-use crate::{LogClient, Stopped, Wait, replicator};
+use crate::{LogClient, Stopped, replicator};
 
 /// A server that fails to keep up again and again is shunned for up to this many upkeep intervals.
 const MAX_SHUN_INTERVALS: u32 = 16;
@@ -211,14 +210,9 @@ async fn roll(log: &Arc<Shared>, chosen: Vec<Candidate>, feeds: &mut Vec<Task>) 
     let (members, rooms): (Vec<_>, _) =
         chosen.into_iter().map(|candidate| (candidate.member, candidate.room)).unzip();
     let (number, copies) = (ownership.next_ledger_number(), log.client.settings.copies);
-    let record = log.record();
-    let warning = Once::new();
-    let waiting = |wait: Wait| warning.call_once(|| tracing::warn!(log = %log.id, "a roll waits for {wait}"));
-    let tenure = || log.tenure.lock().clone();
-    let confirm =
-        || confirm_ownership(&log.client, log.id, log.epoch, record.ledgers.last(), tenure, waiting);
-    let known = Testimony::known_to(&log.client, &members);
-    log.check_registry(confirm()).await?;
+    let waiting = log.warn_once("a roll");
+    let check_registry = || log.client.marks.require_current(&log.client.registry).err_into();
+    futures::try_join!(check_registry(), ownership.check_claim(&waiting))?;
     let ledger = log.change_window(|window| {
         let ledger = Ledger { number, first: window.acknowledged(), copies, members, stand_ins: Vec::new() };
         window.begin_roll(&ledger, rooms);
@@ -226,10 +220,9 @@ async fn roll(log: &Arc<Shared>, chosen: Vec<Candidate>, feeds: &mut Vec<Task>) 
     });
     let new_feeds = replicator::start(log, &ledger);
     let servers: Vec<_> = ledger.servers().cloned().collect();
-    ownership.update(|record| record.ledgers.push(ledger)).await?;
-    futures::try_join!(log.check_registry(confirm()), admit_members(log))?;
+    ownership.update(|record| record.ledgers.push(ledger), &waiting).await?;
+    futures::try_join!(check_registry(), admit_members(log))?;
     log.record.send_replace(Arc::new(ownership.record().clone()));
-    log.tenure.lock().extend(known);
     log.change_window(|window| window.finish_roll());
     *feeds = new_feeds;
     tracing::info!(log = %log.id, ?servers, "rolled to a new ledger");

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-pub(crate) use anabranch_registry::records::LEAST_QUORUM;
-
 #[derive(Clone, Debug)]
 pub struct LogSettings {
     /// 3 or 5. A majority of them acknowledges.

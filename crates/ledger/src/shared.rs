@@ -1,20 +1,18 @@
 //! What a log's tasks share.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Once};
 
 use anabranch_model::{LogId, Lsn, NodeName, OwnerEpoch};
 use anabranch_registry::records::{LogRecord, Salvage};
 use anabranch_wire::calls::log_server::{GetReplicaStatus, LogSpace, LogStart};
-use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::ownership::Ownership;
 use crate::window::Window;
-use crate::witnesses::Testimony;
-use crate::{Confirmation, LogClient, Stopped};
+use crate::{Confirmation, LogClient, Stopped, Wait};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Progress {
@@ -38,7 +36,7 @@ pub(crate) struct Shared {
     pub epoch: OwnerEpoch,
     pub salvage: Option<Salvage>,
     pub window: Mutex<Window>,
-    /// Held across a write to the registry, so that there is one at a time.
+    /// Held across a write to the record, so that there is one at a time.
     pub ownership: tokio::sync::Mutex<Ownership>,
     /// The record as it was last written.
     pub record: watch::Sender<Arc<LogRecord>>,
@@ -46,8 +44,6 @@ pub(crate) struct Shared {
     /// The start and the checkpoint that the user has asked for.
     pub wanted_truncation: watch::Sender<(Lsn, Lsn)>,
     pub wanted_confirmation: watch::Sender<Confirmation>,
-    /// Incarnations of the registry that had begun when this was last known to be the log's owner.
-    pub tenure: Mutex<Testimony>,
     /// Servers that missed their last survey. Reads try them last.
     pub silent: Mutex<BTreeSet<NodeName>>,
     /// What the next snapshot is expected to take.
@@ -110,7 +106,6 @@ impl Shared {
                 .skip(1)
                 .map(|it| LogStart { ledger: it.number, lsn: it.first })
                 .collect(),
-            still_open: None,
             checks_files: false,
         }
     }
@@ -126,22 +121,18 @@ impl Shared {
         ownership: &mut Ownership,
         change: impl FnOnce(&mut LogRecord),
     ) -> Result<(), Stopped> {
-        let LogClient { witnesses, registry, .. } = &self.client;
-        if !witnesses.marks.is_checked(registry) {
-            witnesses.marks.require_current(registry).await?;
+        let LogClient { marks, registry, .. } = &self.client;
+        if !marks.is_checked(registry) {
+            marks.require_current(registry).await?;
         }
-        ownership.update(change).await?;
-        witnesses.marks.require_still_current(registry).await?;
+        ownership.update(change, &self.warn_once("a change to its record")).await?;
+        marks.require_still_current(registry).await?;
         self.record.send_replace(Arc::new(ownership.record().clone()));
         Ok(())
     }
 
-    /// What a roll requires both before and after its write: every mark, and one more `check`.
-    pub async fn check_registry(
-        &self,
-        check: impl Future<Output = Result<(), Stopped>>,
-    ) -> Result<(), Stopped> {
-        let LogClient { witnesses, registry, .. } = &self.client;
-        futures::try_join!(witnesses.marks.require_current(registry).err_into(), check).map(drop)
+    pub fn warn_once(&self, what: &'static str) -> impl Fn(Wait) + Sync + use<> {
+        let (log, warning) = (self.id, Once::new());
+        move |wait| warning.call_once(|| tracing::warn!(%log, "{what} waits for {wait}"))
     }
 }

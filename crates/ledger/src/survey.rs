@@ -27,9 +27,6 @@ const HURRIED_WAIT: Duration = Duration::from_millis(10);
 /// Among so many times a ledger's copies, there is nearly always a spare in every zone.
 const NEAREST_PER_COPY: usize = 3;
 
-/// So many handshakes take about fifty packets.
-const DIALS_AT_ONCE: usize = 8;
-
 pub(crate) type Answers = BTreeMap<NodeName, ReplicaStatus>;
 
 impl LogClient {
@@ -71,7 +68,7 @@ impl LogClient {
                     let Some((name, reply)) = reply else { return answers };
                     awaited.remove(&name);
                     if let Some(holdings) = reply.ok().filter(|it| self.is_current(&name, it.identity)) {
-                        self.witnesses.note_holdings(&name, &holdings);
+                        self.marks.record(&name, holdings.confirmed);
                         machines.extend(self.roster.borrow().get(&name).map(|it| it.machine.clone()));
                         answers.insert(name, holdings);
                         if enough <= copies && !has_quorum {
@@ -95,22 +92,14 @@ impl LogClient {
         self.survey(survey, servers, enough).await
     }
 
-    /// Connects to every server, a few at a time, for a takeover that is coming. That surveys them all at once while writers
-    /// wait, and in a large cluster so many handshakes would fill this machine's queue.
+    /// Connects to the servers that a takeover will call, other than the log's own, so that writers wait for no handshake.
     pub async fn connect_ahead(&self) {
-        let roster = self.roster();
-        let servers = roster.keys().filter(|it| roster.len() > 2 * DIALS_AT_ONCE && !self.is_avoided(it));
+        let servers = BTreeSet::from_iter(self.nearest_servers().into_iter().chain(self.keepers.names()));
         let peers =
-            Vec::from_iter(servers.filter_map(|it| self.prompt_peer(it).ok()).filter(|it| !it.is_idle()));
-        let mut dials = FuturesUnordered::new();
-        for peer in peers {
-            if dials.len() == DIALS_AT_ONCE {
-                dials.next().await;
-            }
-            dials
-                .push(self.env.timeout(STRAGGLERS_WAIT, peer.call(&GetReplicaStatus::of(LogId::Controller))));
-        }
-        while dials.next().await.is_some() {}
+            servers.iter().filter(|it| !self.is_avoided(it)).filter_map(|it| self.prompt_peer(it).ok());
+        let dials =
+            peers.filter(|it| !it.is_idle()).map(|it| it.call(&GetReplicaStatus::of(LogId::Controller)));
+        self.env.timeout(STRAGGLERS_WAIT, join_all(dials)).await;
     }
 
     /// The servers that answered and are not draining, in ring order but with the avoided ones last.

@@ -1,7 +1,7 @@
 //! Ends the last owner's ledger and opens the next.
 //!
 //! Fence its members; find where it ends (`find_tail`); copy to a quorum the entries that may lack one, so that they
-//! are as safe as acknowledged ones; then close it and open a new ledger in one write to the registry. No step
+//! are as safe as acknowledged ones; then close it and open a new ledger in one write to its record. No step
 //! waits for more servers than it needs.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,11 +12,11 @@ use anabranch_model::{Error, LogId, Lsn, NodeName, OwnerEpoch, Result};
 use anabranch_registry::records::{Ledger, LogRecord, Member, Salvage};
 use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{
-    Entry, Fence, GetReplicaStatus, Parts, ReplicaStatus, SpaceClass, Superseded, Tail,
+    Entry, Fence, GetReplicaStatus, Parts, SpaceClass, Superseded, Tail,
 };
 use anabranch_wire::calls::orders::LeaderId;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt};
 
 use crate::copier::Copier;
 use crate::ensemble::{Candidate, choose};
@@ -28,9 +28,6 @@ use crate::read::LedgerRead;
 use crate::recovery_timer::RecoveryTimer;
 use crate::settings::quorum;
 use crate::survey::Answers;
-use crate::witnesses::{
-    Heard, Stray, Testimony, await_witness, confirm_ownership, find_lost_ledger, find_strays,
-};
 use crate::{FailureDomains, LogClient, Stopped, Wait};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -47,7 +44,6 @@ pub(crate) struct Opened {
     pub answers: Answers,
     /// Why the cluster is read-only, if it is.
     pub salvage: Option<Salvage>,
-    pub tenure: Testimony,
 }
 
 pub(crate) async fn open_next_ledger(
@@ -59,25 +55,13 @@ pub(crate) async fn open_next_ledger(
     let record = ownership.record().clone();
     let takeover = Takeover { client, log, epoch: record.owner.epoch, record: &record, waiting };
     let (copies, began) = (client.settings.copies, client.env.now());
-    let own = Testimony::known_to(client, &[]);
     let survey = takeover.survey(quorum(copies)).map(Ok);
-    let settle = async {
-        // A fence would leave a trace of a stale registry on the server, which would then refuse the right one.
-        let mut witnesses = takeover.find_witnesses().await?;
-        Ok::<_, Stopped>((takeover.settle(&mut witnesses).await?, witnesses))
-    };
-    let (((first, stand_ins), witnesses), answers) = futures::try_join!(settle, survey)?;
+    let ((first, stand_ins), answers) = futures::try_join!(takeover.settle(), survey)?;
     let recent = (client.env.now() < began + ANSWERS_KEPT).then_some(answers);
     let (members, answers) = takeover.choose_members(recent).await;
-    // A stale registry would have the log end where an older ledger did.
-    let tenure = own.with_answers(&witnesses.answers);
-    let ((), salvage, ()) = futures::try_join!(
-        client.witnesses.marks.require_current(&client.registry).err_into(),
-        client.find_salvage().err_into(),
-        takeover.confirm_ownership(&tenure)
-    )?;
-    takeover.require_no_lost_ledger(first, answers.iter().chain(&witnesses.answers)).await?;
-    let known = Testimony::known_to(client, &members);
+    let ((), salvage) =
+        futures::try_join!(client.marks.require_current(&client.registry), client.find_salvage())?;
+    takeover.require_no_lost_ledger(first, &answers).await?;
     let next =
         Ledger { number: ownership.next_ledger_number(), first, copies, members, stand_ins: Vec::new() };
     tracing::debug!(%log, servers = ?Vec::from_iter(next.servers()), "opening a ledger");
@@ -90,9 +74,8 @@ pub(crate) async fn open_next_ledger(
             record.leaders.push(LeaderId { epoch: record.owner.epoch, boot: record.owner.boot });
         }
     };
-    ownership.update(close_and_open).await?;
-    takeover.confirm_ownership(&tenure).await?;
-    Ok(Opened { answers, salvage, tenure: known })
+    ownership.update(close_and_open, waiting).await?;
+    Ok(Opened { answers, salvage })
 }
 
 struct Takeover<'a> {
@@ -105,7 +88,7 @@ struct Takeover<'a> {
 
 impl Takeover<'_> {
     /// Gives the open ledger's end, once all before it is on a quorum, and the stand-ins that it took.
-    async fn settle(&self, witnesses: &mut Heard) -> Result<(Lsn, Vec<NodeName>), Stopped> {
+    async fn settle(&self) -> Result<(Lsn, Vec<NodeName>), Stopped> {
         let Some(ledger) = self.record.ledgers.last() else { return Ok((Lsn(0), Vec::new())) };
         let LogClient { env, settings, .. } = self.client;
         self.client.roster_known().await;
@@ -131,7 +114,7 @@ impl Takeover<'_> {
             };
             match answer {
                 Ok(Ok(tail)) => {
-                    self.client.witnesses.marks.record(&server, tail.confirmed);
+                    self.client.marks.record(&server, tail.confirmed);
                     recovery_timer.note_answer(&server, env.now());
                     evidence.add(server.clone(), tail);
                 }
@@ -150,18 +133,12 @@ impl Takeover<'_> {
                 (self.waiting)(Wait::Proof(evidence.describe()));
                 continue;
             };
-            let strays = find_strays(ledger, unsettled.end, witnesses);
-            let unsettled = unsettled.start..strays.last().map_or(unsettled.end, |last| last.entries.end);
-            match self.write_back(ledger, &evidence, unsettled.clone(), &strays, &mut failed_copies).await {
+            match self.write_back(ledger, &evidence, unsettled.clone(), &mut failed_copies).await {
                 Ok(stand_ins) => {
                     env.count(if believe { "takeover_believed" } else { "takeover_certain" });
                     return Ok((unsettled.end, stand_ins));
                 }
                 Err(wanted) => (self.waiting)(wanted),
-            }
-            if !strays.is_empty() {
-                // Their server may have gone, and then counts as silent.
-                *witnesses = self.find_witnesses().await?;
             }
         }
     }
@@ -172,33 +149,14 @@ impl Takeover<'_> {
         lost_members(&self.client.registry, self.log, ledger).await
     }
 
-    /// An operator who has set `believe_after` has chosen to go on without servers that stay away.
-    fn needs_witnesses(&self) -> bool {
-        self.client.settings.believe_after.is_none()
-    }
-
-    async fn find_witnesses(&self) -> Result<Heard> {
-        let Some(open) = self.record.ledgers.last().filter(|_| self.needs_witnesses()) else {
-            return Ok(Heard::default());
-        };
-        self.client.roster_known().await;
-        await_witness(self.client, self.log, open, self.waiting).await
-    }
-
-    async fn confirm_ownership(&self, tenure: &Testimony) -> Result<(), Stopped> {
-        let open = self.record.ledgers.last();
-        confirm_ownership(self.client, self.log, self.epoch, open, || tenure.clone(), self.waiting).await
-    }
-
-    /// Never ends if the log went on past `end`, in a ledger that the registry has lost.
-    async fn require_no_lost_ledger<'a>(
-        &self,
-        end: Lsn,
-        answers: impl Iterator<Item = (&'a NodeName, &'a ReplicaStatus)>,
-    ) -> Result<()> {
+    /// Never ends if the log went on past `end`, in a ledger that its record lacks. That takes a stale registry, and the loss of
+    /// most keepers' disks too. An operator who has set `believe_after` has chosen to go on.
+    async fn require_no_lost_ledger(&self, end: Lsn, answers: &Answers) -> Result<()> {
         let open = self.record.ledgers.last();
         let evidence = find_lost_ledger(open, end, self.epoch, answers);
-        let Some(evidence) = evidence.filter(|_| self.needs_witnesses()) else { return Ok(()) };
+        let Some(evidence) = evidence.filter(|_| self.client.settings.believe_after.is_none()) else {
+            return Ok(());
+        };
         // The entries may then have been lost with disks that an operator has given up.
         if let Some(open) = open
             && !lost_members(&self.client.registry, self.log, open).await?.is_empty()
@@ -231,13 +189,12 @@ impl Takeover<'_> {
 
     /// Sees that a quorum has `entries`. Gives the servers that were sent them and are not members, or what is wanting.
     ///
-    /// The last of them are the `strays`. `failures` counts how often each server has not stored its copies, so that in time every server is tried.
+    /// `failures` counts how often each server has not stored its copies, so that in time every server is tried.
     async fn write_back(
         &self,
         ledger: &Ledger,
         evidence: &FenceReplies<'_>,
         entries: Range<Lsn>,
-        strays: &[Stray],
         failures: &mut BTreeMap<NodeName, u32>,
     ) -> Result<Vec<NodeName>, Wait> {
         let LogClient { env, settings, .. } = self.client;
@@ -255,7 +212,7 @@ impl Takeover<'_> {
         // The nearest servers may be the ones that have failed, so the survey then waits for all.
         let enough = if failures.is_empty() { needed } else { usize::MAX };
         let (copies, answers) =
-            futures::join!(self.read(ledger, evidence, entries.clone(), strays), self.survey(enough));
+            futures::join!(self.read(ledger, evidence, entries.clone()), self.survey(enough));
         let copies = copies.map_err(Wait::UnreadableTail)?;
 
         let is_member = |server: &NodeName| ledger.servers().any(|member| member == server);
@@ -304,20 +261,15 @@ impl Takeover<'_> {
         ledger: &Ledger,
         evidence: &FenceReplies<'_>,
         entries: Range<Lsn>,
-        strays: &[Stray],
     ) -> Result<Vec<Entry>> {
         let mut servers: Vec<_> = ledger.servers().cloned().collect();
         servers.sort_by_key(|server| std::cmp::Reverse(evidence.tail(server).map(|tail| tail.end)));
-        let own = (ledger.number, servers, strays.first().map_or(entries.end, |first| first.entries.start));
-        let strays = strays.iter().map(|it| (it.ledger, it.servers.clone(), it.entries.end));
+        let source = LedgerRead { client: self.client, log: self.log, ledger: ledger.number, servers };
         let mut read = Vec::new();
-        for (ledger, servers, end) in Vec::from_iter(std::iter::once(own).chain(strays)) {
-            let source = LedgerRead { client: self.client, log: self.log, ledger, servers };
-            while (read.len() as u64) < end - entries.start {
-                read.extend(
-                    source.read(entries.start + read.len() as u64..end, Parts::Whole, u64::MAX).await?,
-                );
-            }
+        while (read.len() as u64) < entries.end - entries.start {
+            read.extend(
+                source.read(entries.start + read.len() as u64..entries.end, Parts::Whole, u64::MAX).await?,
+            );
         }
         Ok(read)
     }
@@ -348,15 +300,39 @@ impl Takeover<'_> {
         }
     }
 
+    /// Asks the nearest servers and the log's own. It asks the others only if those are not `enough`, or are slow.
     async fn survey(&self, enough: usize) -> Answers {
-        self.client.roster_known().await;
+        let client = self.client;
+        client.roster_known().await;
         let (start, LogRecord { snapshot_bytes, deletions, .. }) = (self.record.log_start(), &self.record);
         let (snapshot_bytes, deletions) = (*snapshot_bytes, *deletions);
-        self.client
-            .survey_all(
-                GetReplicaStatus { start, snapshot_bytes, deletions, ..GetReplicaStatus::of(self.log) },
-                enough,
-            )
-            .await
+        let request = GetReplicaStatus { start, snapshot_bytes, deletions, ..GetReplicaStatus::of(self.log) };
+        let near =
+            BTreeSet::from_iter(client.nearest_servers().into_iter().chain(self.record.servers().cloned()));
+        if enough <= client.settings.copies && near.len() < client.roster().len() {
+            let answers = client.survey(request.clone(), Vec::from_iter(near), enough);
+            if let Some(answers) = client.env.timeout(ANSWERS_KEPT, answers).await
+                && client.independent_copies(answers.keys()) >= enough
+            {
+                return answers;
+            }
+        }
+        client.survey_all(request, enough).await
     }
+}
+
+/// Says so if a server has a ledger which shows that the log went on after `open`, or any if none is open.
+///
+/// An owner's first ledger is in the record before it has any entry. A roll that the record never took leaves a later ledger,
+/// but all that it acknowledged is also in `open`. The ledger of an owner after `epoch` shows only that this one is superseded.
+fn find_lost_ledger(open: Option<&Ledger>, end: Lsn, epoch: OwnerEpoch, answers: &Answers) -> Option<String> {
+    answers.iter().find_map(|(server, holdings)| {
+        let (ledger, acknowledged) = holdings.latest?;
+        let shows_loss = |open: &Ledger| {
+            ledger.owner() > open.number.owner() || (ledger > open.number && acknowledged > end)
+        };
+        (ledger.owner() <= epoch && open.is_none_or(shows_loss)).then(|| {
+            format!("log server {server} has entries in ledger {ledger}, which the log's record lacks")
+        })
+    })
 }

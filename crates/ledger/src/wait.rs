@@ -11,8 +11,9 @@ use anabranch_registry::records::LostDisk;
 pub enum Wait {
     /// The open ledger's members cannot show where it ends. This says how each of them stands.
     Proof(String),
-    /// The log may have gone on with these servers, in a time that the registry has lost.
-    Witness(Vec<NodeName>),
+    /// Too few keepers count. They would not do even with the `silent` ones, if `lacks_quorum`, until those and the others
+    /// have chosen a new set.
+    Keepers { silent: Vec<NodeName>, lacks_quorum: bool },
     /// The entries that may lack a quorum cannot be read.
     UnreadableTail(Error),
     /// Too few servers took copies of those entries.
@@ -30,9 +31,9 @@ pub enum Wait {
 impl Wait {
     /// Whether the takeover would wait as long on any node that reaches the same members.
     ///
-    /// That is not so for a witness, which any log server may be, nor for a read, whose fault may be in the way to this node.
+    /// That is not so for a read, or for keepers that are only silent, since the fault may be in the way to this node.
     pub fn is_for_proof(&self) -> bool {
-        matches!(self, Self::Proof(_))
+        matches!(self, Self::Proof(_) | Self::Keepers { lacks_quorum: true, .. })
     }
 }
 
@@ -40,7 +41,15 @@ impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let details = match self {
             Self::Proof(members) => members.clone(),
-            Self::Witness(silent) => may_have_gone_on(silent),
+            Self::Keepers { silent, .. } if silent.is_empty() => {
+                return f
+                    .write_str("the keepers to choose their next set, and to publish it in this registry");
+            }
+            Self::Keepers { silent, .. } => format!(
+                "too few of its keepers have kept running, and it may have gone on with those that are away: {} \
+                 (a declaration from before another keeper's restart must be repeated)",
+                Vec::from_iter(silent.iter().map(|it| format!("{it} has not answered"))).join(", ")
+            ),
             Self::UnreadableTail(error) => format!("its last entries cannot be read ({error})"),
             Self::TailCopies => {
                 return f.write_str("a quorum for the log's last entries: too few log servers took copies");
@@ -68,12 +77,4 @@ impl fmt::Display for Wait {
             LostDisk::COMMAND
         )
     }
-}
-
-pub(crate) fn may_have_gone_on(silent: &[NodeName]) -> String {
-    format!(
-        "its servers have restarted or been out of touch, and it may have gone on with those that are away: {} \
-         (a declaration from before another server's restart must be repeated)",
-        Vec::from_iter(silent.iter().map(|it| format!("{it} has not answered"))).join(", ")
-    )
 }

@@ -7,9 +7,8 @@
 //! A server does not start, and writes nothing, if its disk shows that the registry has gone back in time.
 //! So it is if the disk is from another history of the cluster, since the registry may be the copy's and the disk the original's.
 //! Nor does it start while another of its name is running (`twin`).
-//! If it is not on the disk that it last ran on, it first waits until that disk is not needed (`rejoin`).
-//! If it is new or was declared lost, it waits until other servers have noted its coming (`join`), or `anabranch init` has
-//! named it (`first_start`).
+//! If it is not on the disk that it last ran on, or that is behind its mark as a snapshot would be, it first waits until that disk is not needed (`rejoin`).
+//! If there is no cluster yet, it waits for `anabranch init` (`first_start`).
 
 use std::io;
 use std::sync::Arc;
@@ -18,17 +17,18 @@ use anabranch_model::{BootId, ClusterId, Error, Lineage, LogId, Result};
 use anabranch_platform::{Disk, Env, Listener};
 use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, stale_registry};
 use anabranch_registry::{MarkHistory, Marks, Registry, Swap, Versioned};
+use anabranch_wire::calls::keepers::KeeperSet;
 use anabranch_wire::calls::log_server::{ConfirmedMarks, Identity, MarkNumber};
+use anabranch_wire::rpc::Registration;
 
 use crate::Settings;
 use crate::budget::Budget;
 use crate::first_start::{await_cluster_or_roll_call, enrol};
 use crate::folder::{Folder, FoundManifests, Manifests, disk_failed};
 use crate::index::Index;
-use crate::join::await_witnesses;
 use crate::journal::{Geometry, Journal, Manifest, Position};
+use crate::keeper::{FoundKeeperFiles, Keeper, KeeperFiles};
 use crate::mark::{MarkFile, Noted, StoredMark, is_about};
-use crate::recency::AtBoot;
 use crate::recovery::{Recovered, recover};
 use crate::rejoin::await_clearance;
 use crate::store::Store;
@@ -44,10 +44,11 @@ pub struct Booted {
     pub manifests: Manifests,
     pub noted: Noted,
     pub confirmed: ConfirmedMarks,
-    /// The last mark that was on the disk before this boot, and the boot that made it.
-    pub earlier_mark: (MarkNumber, Option<BootId>),
+    /// What was on the disk before this boot.
+    pub earlier_mark: StoredMark,
     pub mark_file: MarkFile,
-    pub at_boot: AtBoot,
+    pub keeper: (Keeper, KeeperFiles),
+    pub registration: Registration,
 }
 
 pub async fn boot(
@@ -67,8 +68,18 @@ pub async fn boot(
             Geometry::choose(settings, disk.block_bytes() as u64)?,
         ),
     };
-    let (manifest_bytes, max_files) = divide_budget(settings, &manifest, found.bytes)?;
+    let keeper_files = FoundKeeperFiles::read(env, &*disk).await?;
+    let keeper_bytes = manifest.geometry.round_up(keeper_files.file_bytes(settings.budget_bytes));
+    // A budget that is too small is refused before any wait.
+    divide_budget(settings, &manifest, found.bytes, 0)?;
     let cluster = await_cluster_or_roll_call(registry, &settings.name, &manifest, waiting).await?;
+    // A server that is tried by itself has no keepers, and never makes their files.
+    let has_keepers = match cluster {
+        Some(cluster) => registry.get_patiently::<KeeperSet>(&cluster).await?.is_some(),
+        None => true,
+    };
+    let (manifest_bytes, max_files) =
+        divide_budget(settings, &manifest, found.bytes, keeper_bytes * u64::from(has_keepers))?;
     cluster.into_iter().try_for_each(|cluster| manifest.assign_to(cluster))?;
     manifest.require_server(&settings.name)?;
     if let Some(cluster) = cluster {
@@ -79,27 +90,28 @@ pub async fn boot(
         registry.register_own_boot(&settings.name, &settings.address).await?;
     }
 
-    let (mark, incarnations) =
-        futures::join!(registry.get_patiently::<JournalMark>(&settings.name), registry.incarnations());
-    let mark = mark?;
+    let found_mark = registry.get_patiently::<JournalMark>(&settings.name).await?.map(|it| it.value);
     let mut stored = MarkFile::read(env, &*disk).await.map_err(disk_failed)?;
-    let found_mark = mark.as_ref().map(|mark| mark.value);
     let (marks, mut history) =
         futures::try_join!(Marks::read(registry), MarkHistory::read(registry, &settings.name))?;
     found_mark.iter().for_each(|mark| history.add(mark));
-    let at_boot = AtBoot { incarnations };
     marks.require(&settings.name, stored.confirmed)?;
     require_same_history(&mut stored, &manifest, &history)?;
-    if let Some(cluster) = cluster
-        && found_mark.is_some_and(|mark| !manifest.boots.contains(&mark.identity.boot))
-    {
-        await_clearance(env, registry, cluster, settings, waiting).await?;
-        // It may have returned together with the servers that have vouched for the logs.
-        require_no_twin(env, registry, cluster, settings, &manifest, listener).await?;
+    let is_other_disk = found_mark.is_some_and(|mark| !manifest.boots.contains(&mark.identity.boot));
+    if is_other_disk {
+        rejoin(env, registry, cluster, settings, &manifest, listener, waiting).await?;
     }
     let marked = found_mark.filter(|mark| is_about(mark, &manifest)).map_or(0, |mark| mark.position);
     let folder = Folder::open(disk.clone()).await.map_err(disk_failed)?;
     let mut recovered = recover(env, &folder, manifest, Position(marked)).await.map_err(disk_failed)?;
+    // A namesake that cannot be reached from here may have made another mark meanwhile.
+    let mark = registry.get_patiently::<JournalMark>(&settings.name).await?;
+    let (journal, latest) = (&recovered.journal, mark.as_ref().map(|it| it.value));
+    if !is_other_disk
+        && latest.is_some_and(|it| is_about(&it, &journal.manifest) && journal.durable().0 < it.position)
+    {
+        rejoin(env, registry, cluster, settings, &journal.manifest, listener, waiting).await?;
+    }
     let mut logs = Vec::new();
     for (log, Versioned { value: record, .. }) in registry.list_patiently::<LogRecord>().await?.entries {
         let (log, start) = (log.parse::<LogId>()?, record.log_start());
@@ -110,9 +122,11 @@ pub async fn boot(
     }
     let manifests = found.allocate(&*disk, manifest_bytes).await.map_err(disk_failed)?;
     let noted = settle_lineage(env, registry, &manifests, &mut recovered, mark, history, stored).await?;
-    let earlier_mark = (stored.confirmed.own, stored.boot);
+    let earlier_mark = stored;
     let confirmed = ConfirmedMarks { own: noted.mark.number, total: marks.total() };
     let mark_file = MarkFile::allocate(&*disk).await.map_err(disk_failed)?;
+    let (keeper_files, kept) = keeper_files.into_files(disk.clone(), keeper_bytes);
+    let keeper = (Keeper::new(settings.name.clone(), noted.mark.identity.boot, kept), keeper_files);
 
     let Recovered { mut journal, index, damaged, .. } = recovered;
     gather_free_files(&folder, &mut journal, max_files).await.map_err(disk_failed)?;
@@ -125,10 +139,37 @@ pub async fn boot(
     let mut store = Store::new(journal, index, Budget::new(max_files), identity, damaged);
     logs.into_iter()
         .for_each(|(log, snapshot_bytes, deletions)| store.keep_room(log, snapshot_bytes, deletions));
-    await_witnesses(env, registry, cluster, settings, waiting).await?;
+    let registration = registry.register_own_boot(&settings.name, &settings.address).await?;
     registry.register(&settings.name, record).await?;
     tracing::info!(boot = %identity.boot, lineage = %identity.lineage, damaged, "the log server has started");
-    Ok(Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file, at_boot })
+    Ok(Booted {
+        cluster,
+        store,
+        folder,
+        manifests,
+        noted,
+        confirmed,
+        earlier_mark,
+        mark_file,
+        keeper,
+        registration,
+    })
+}
+
+/// Waits until the disk that the server last ran on is not needed.
+async fn rejoin(
+    env: &Env,
+    registry: &Registry,
+    cluster: Option<ClusterId>,
+    settings: &Settings,
+    manifest: &Manifest,
+    listener: &mut dyn Listener,
+    waiting: &(dyn Fn() + Sync),
+) -> Result<()> {
+    let Some(cluster) = cluster else { return Ok(()) };
+    await_clearance(env, registry, cluster, settings, waiting).await?;
+    // A namesake may have returned together with the servers that have vouched for the logs.
+    require_no_twin(env, registry, cluster, settings, manifest, listener).await
 }
 
 /// A later boot of this disk will do too, since one of release 0.2.0 leaves the boot before it out of the history.
@@ -178,11 +219,17 @@ fn require_no_foreign_ledger(index: &mut Index, log: LogId, record: &LogRecord) 
 }
 
 /// Gives the size of each manifest, and how many journal files fit beside them.
-fn divide_budget(settings: &Settings, manifest: &Manifest, present_bytes: u64) -> Result<(u64, usize)> {
+fn divide_budget(
+    settings: &Settings,
+    manifest: &Manifest,
+    present_bytes: u64,
+    keeper_bytes: u64,
+) -> Result<(u64, usize)> {
     let (&Settings { budget_bytes, least_files, .. }, file_bytes) = (settings, manifest.geometry.file_bytes);
     let manifest_bytes = |files| Manifest::capacity_bytes(manifest.geometry, files).max(present_bytes);
-    let overhead_bytes =
-        |budget_bytes| 2 * manifest_bytes(budget_bytes / file_bytes) + manifest.geometry.block_bytes;
+    let overhead_bytes = |budget_bytes| {
+        2 * (manifest_bytes(budget_bytes / file_bytes) + keeper_bytes) + manifest.geometry.block_bytes
+    };
     let files_in = |budget_bytes: u64| budget_bytes.saturating_sub(overhead_bytes(budget_bytes)) / file_bytes;
     // A larger budget may need larger manifests.
     let mut enough_bytes = budget_bytes;

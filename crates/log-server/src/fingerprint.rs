@@ -7,6 +7,7 @@ use anabranch_wire::calls::log_server::{ConfirmedMarks, MarkNumber};
 
 use crate::folder::{MANIFEST_NAMES, file_name};
 use crate::journal::{Batch, Geometry, Manifest, Position, Record, Slot};
+use crate::keeper;
 use crate::mark::{FILE_NAME, StoredMark};
 
 #[test]
@@ -34,5 +35,8 @@ fn formats_have_not_changed_without_their_versions() {
     );
     let covered = &covered[..8 + usize::from(rest[0])];
     journal.sample((Checksum::of(covered).0.to_le_bytes() == *checksum, rest));
-    check(env!("CARGO_MANIFEST_DIR"), &[(formats::JOURNAL, &journal)]);
+
+    let mut keeper = Layout::default();
+    keeper.shape::<keeper::Frame>().sample(keeper::FILE_NAMES);
+    check(env!("CARGO_MANIFEST_DIR"), &[(formats::JOURNAL, &journal), (formats::KEEPER_FILE, &keeper)]);
 }

@@ -1,7 +1,6 @@
 //! What a server does while its registry holds no cluster. It stores no entry, and takes no call.
 //!
-//! An unused server makes its first mark only once `anabranch init` calls the roll. Takeovers count every server that has
-//! a mark among those that a log may have gone on with, and one that has gone again before `init` should not hold them up.
+//! An unused server makes its first mark, and writes to its disk, only once `anabranch init` calls the roll.
 
 use std::future::ready;
 

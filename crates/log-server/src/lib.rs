@@ -8,6 +8,7 @@
 //! | starts | `boot`, `first_start`, `folder`, `recovery`, `mark` |
 //! | serves | `server`, `queue`, `writer`, `sync_group`, `rate_limit`, `reader`, `marking`, `compaction` |
 //! | looks for damage | `scrub`, `disk_check` |
+//! | keeps logs' records, with a few others | `keeper` |
 
 mod boot;
 mod budget;
@@ -20,8 +21,8 @@ mod fingerprint;
 mod first_start;
 mod folder;
 mod index;
-mod join;
 mod journal;
+mod keeper;
 mod mark;
 mod mark_total;
 mod marking;
@@ -30,7 +31,6 @@ mod offline;
 mod queue;
 mod rate_limit;
 mod reader;
-mod recency;
 mod recovery;
 mod rejoin;
 mod scrub;

@@ -147,11 +147,16 @@ impl Marker<'_> {
 
     fn confirm(&mut self, confirmed: ConfirmedMarks) {
         let (before, now) = (*self.shared.confirmed.borrow(), Moment::now(&self.shared.env));
+        let lasting = &mut self.shared.state.lock().lasting_mark;
+        let was_lasting = *lasting;
         if confirmed.own != before.own && self.back_at.is_none_or(|back| now.since(back) >= ABSENCE) {
-            self.shared.state.lock().lasting_mark = (confirmed.own, Some(self.noted.mark.identity.boot));
+            *lasting = StoredMark { confirmed, boot: Some(self.noted.mark.identity.boot) };
         }
+        lasting.confirmed.total = lasting.confirmed.total.max(self.published);
         if confirmed != before {
             self.last_contact = now;
+        }
+        if confirmed != before || *lasting != was_lasting {
             self.shared.confirmed.send_replace(confirmed);
         }
     }
@@ -183,18 +188,19 @@ pub async fn require_current_registry(
     Ok(marks)
 }
 
-/// A boot's first mark counts only in the total, and so do those just after a time without the registry, when calls
-/// that were held up arrive. So a server that could not tell that a registry was stale, and has done nothing on it but
+/// A boot's first mark is not stored, nor those just after a time without the registry, when calls that were held up arrive.
+/// A total is stored only with a mark, or once a busy server has published it, since starts raise it too.
+/// So a server that could not tell that a registry was stale, and has done nothing on it but
 /// come back, still accepts the right one.
 pub async fn remember_marks(shared: &Shared, file: &MarkFile) -> io::Result<Infallible> {
     let mut marks = shared.confirmed.subscribe();
     loop {
-        let total = marks.borrow_and_update().total;
-        let (own, boot) = shared.state.lock().lasting_mark;
+        marks.mark_unchanged();
+        let lasting = shared.state.lock().lasting_mark;
         let durable = shared.state.lock().store.journal.durable();
         shared.mark_writes.begin();
-        file.write(StoredMark { confirmed: ConfirmedMarks { own, total }, boot }, durable).await?;
-        shared.state.lock().stored_mark = own;
+        file.write(lasting, durable).await?;
+        shared.state.lock().stored_mark = lasting.confirmed.own;
         shared.mark_writes.finish();
         tokio::select! {
             biased;

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, Lsn, NodeName, Result};
 use anabranch_platform::{Disk, Env};
+use anabranch_wire::calls::keepers::{KeeperSet, KeptLogs};
 use anabranch_wire::calls::log_server::{ConfirmedMarks, Entry, EntryInfo, Parts};
 use bytes::BytesMut;
 
 use crate::folder::{Folder, FoundManifests, MANIFEST_NAMES, file_name, read_patiently};
 use crate::journal::Manifest;
+use crate::keeper::FoundKeeperFiles;
 use crate::mark::MarkFile;
 use crate::recovery::{Recovered, recover};
 
@@ -17,6 +19,7 @@ pub struct OfflineJournal {
     folder: Folder,
     recovered: Recovered,
     marks: ConfirmedMarks,
+    keeper: FoundKeeperFiles,
 }
 
 impl OfflineJournal {
@@ -35,10 +38,11 @@ impl OfflineJournal {
         };
         let marks = MarkFile::read(env, &*disk).await.map_err(unusable)?.confirmed;
         let durable = MarkFile::read_durable(env, &*disk).await.map_err(unusable)?;
+        let keeper = FoundKeeperFiles::read(env, &*disk).await?;
         let folder = Folder::open(disk).await.map_err(unusable)?;
         let mut recovered = recover(env, &folder, manifest, durable).await.map_err(unusable)?;
         recovered.damaged |= recovered.journal.durable() < durable;
-        Ok(Some(Self { env: env.clone(), folder, recovered, marks }))
+        Ok(Some(Self { env: env.clone(), folder, recovered, marks, keeper }))
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -52,6 +56,11 @@ impl OfflineJournal {
     /// What the registry had last confirmed to it.
     pub fn marks(&self) -> ConfirmedMarks {
         self.marks
+    }
+
+    /// The last set of keepers that it knew of, with the records that it kept if it was one. An earlier release's folder has none.
+    pub fn keepers(&self) -> Option<(&KeeperSet, &KeptLogs)> {
+        Some((self.keeper.contents.set.as_ref()?, &self.keeper.contents.logs))
     }
 
     /// Whether it may have had entries of which no trace is left.

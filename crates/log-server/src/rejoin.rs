@@ -39,7 +39,7 @@ pub async fn await_clearance(
         let Some(log) = first_log_in_need(registry, &peers, name).await? else { break };
         if last_needed_by.replace(log) != Some(log) {
             let obstacle = format!(
-                "its folder is empty, or is not the one that it last ran on, and the other log servers cannot vouch \
+                "its folder is empty, old, or not the one that it last ran on, and the other log servers cannot vouch \
                  for log {log}. Start them, and start this one on its own disk. If that disk is gone for good, run `{} \
                  {name}`",
                 LostDisk::COMMAND

@@ -6,14 +6,15 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{BootId, ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
+use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
 use anabranch_platform::{Disk, Env, HealthReport, Listener, Metric};
 use anabranch_registry::records::LogRecord;
 use anabranch_registry::{ForkGuard, IfStale, KnownBoots, Marks, Registry};
+use anabranch_wire::calls::keepers::GetKeeperStatus;
 use anabranch_wire::calls::log_server::{
     ConfirmedMarks, GetReplicaStatus, LogServerCall, MarkNumber, Read, ReplicaStatus,
 };
-use anabranch_wire::rpc::{Inbound, Membership, Server};
+use anabranch_wire::rpc::{Call, Inbound, Membership, Registration, Responder, Server};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -23,11 +24,11 @@ use crate::continuity::ContinuityMemory;
 use crate::disk_check::{WriteCount, require_sound_disk};
 use crate::failed_reads::FailedReads;
 use crate::folder::{Folder, Manifests, disk_failed};
-use crate::mark::{MarkFile, Noted};
+use crate::keeper::{Keeper, KeeperFiles, KeeperState, Upkeep};
+use crate::mark::{MarkFile, Noted, StoredMark};
 use crate::marking::{note_marks, remember_marks, require_current_registry};
 use crate::membership::AskingOtherServers;
 use crate::queue::{Queue, Writer};
-use crate::recency::Contacts;
 use crate::scrub::{Scrubber, scrub_journal};
 use crate::store::{Store, Write};
 use crate::sync_group::SyncGroup;
@@ -66,6 +67,8 @@ pub struct LogServer {
     manifests: Manifests,
     noted: Noted,
     mark_file: MarkFile,
+    keeper_files: KeeperFiles,
+    registration: Registration,
 }
 
 impl LogServer {
@@ -81,8 +84,18 @@ impl LogServer {
         settings: Settings,
         waiting: &(dyn Fn() + Sync),
     ) -> Result<Self> {
-        let Booted { cluster, store, folder, manifests, noted, confirmed, earlier_mark, mark_file, at_boot } =
-            boot(env, disk, &registry, listener, &settings, waiting).await?;
+        let Booted {
+            cluster,
+            store,
+            folder,
+            manifests,
+            noted,
+            confirmed,
+            earlier_mark,
+            mark_file,
+            keeper: (keeper, keeper_files),
+            registration,
+        } = boot(env, disk, &registry, listener, &settings, waiting).await?;
         let (name, confirmed) = (settings.name.clone(), watch::Sender::new(confirmed));
         let latest = confirmed.subscribe();
         let require = Box::new(move |marks: &Marks| marks.require(&name, *latest.borrow()));
@@ -93,9 +106,8 @@ impl LogServer {
             state: Mutex::new(State {
                 store,
                 sync_group: SyncGroup::default(),
-                contacts: Contacts::new(&registry, at_boot),
                 lasting_mark: earlier_mark,
-                stored_mark: earlier_mark.0,
+                stored_mark: earlier_mark.confirmed.own,
                 queue: Queue::default(),
                 surveyed: BTreeSet::new(),
             }),
@@ -112,6 +124,7 @@ impl LogServer {
             write_limit: watch::Sender::new(None),
             confirmed,
             fork_guard,
+            keeper,
             reads: Semaphore::new(READS_AT_ONCE),
             continuity: ContinuityMemory::new(noted.mark.identity.boot),
         });
@@ -124,13 +137,24 @@ impl LogServer {
                 vec![FREE.is(room.free_bytes), ROOM.is(room.total_bytes), UNSCRUBBED.is(age.as_secs())];
             Some(HealthReport { readings, ..Default::default() })
         });
-        Ok(Self { shared, registry, cluster, name: settings.name, manifests, noted, mark_file })
+        Ok(Self {
+            shared,
+            registry,
+            cluster,
+            name: settings.name,
+            manifests,
+            noted,
+            mark_file,
+            keeper_files,
+            registration,
+        })
     }
 
     /// Serves until the disk fails, another process takes the server's name, or the registry proves stale.
     #[anabranch_platform::boxed]
     pub async fn serve(self, listener: Box<dyn Listener>) -> Error {
-        let Self { shared, registry, cluster, name, manifests, noted, mark_file } = self;
+        let Self { shared, registry, cluster, name, manifests, noted, mark_file, keeper_files, registration } =
+            self;
         let env = shared.env.clone();
         let (serving, writing) = (shared.clone(), shared.clone());
         let boots = KnownBoots::follow(&env, &registry);
@@ -149,11 +173,21 @@ impl LogServer {
         let _scrub = env.spawn(async move { scrub_journal(&scrubbing, &scrubbed).await });
         // In a task of its own, so that each batch does not also poll all that follows.
         let writes = env.spawn(async move { writer::write_jobs(&writing, &manifests).await });
+        let (keeping, saving) = (shared.clone(), shared.clone());
+        let saves = env.spawn(async move { saving.keeper.save_changes(&saving.env, keeper_files).await });
+        let upkeep =
+            env.spawn({
+                let (registry, name, own) = (registry.clone(), name.clone(), Arc::new(registration.into()));
+                async move {
+                    Upkeep::new(&keeping.env, &keeping.keeper, &registry, cluster, &name, &own).run().await
+                }
+            });
         let stopping = Notify::new();
         let mut marks = pin!(note_marks(&shared, &registry, &name, noted, &stopping));
         let failure = tokio::select! {
             biased;
             Err(error) = writes => error,
+            Err(error) = saves => error,
             Err(error) = writer::allocate_files(&shared) => error,
             Err(error) = remember_marks(&shared, &mark_file) => error,
             Err(error) = shared.folder.watch_files(&env) => error,
@@ -161,6 +195,7 @@ impl LogServer {
             error = shared.fork_guard.run(IfStale::Stop) => return error,
             Err(error) = truncate_unsurveyed(&shared, &registry, &name) => return error,
             never = server.run(listener) => match never {},
+            never = upkeep => match never {},
             never = compact_files(&shared) => match never {},
         };
         // A failing disk is the likeliest to spoil its last batch, and only a mark tells that from a torn write.
@@ -189,14 +224,14 @@ pub(crate) struct Shared {
     reads: Semaphore,
     continuity: ContinuityMemory,
     fork_guard: ForkGuard,
+    keeper: Keeper,
 }
 
 pub(crate) struct State {
     pub store: Store,
     pub sync_group: SyncGroup,
-    pub contacts: Contacts,
-    /// The last mark that the next boot will require of the registry, and the boot that made it. See [`remember_marks`].
-    pub lasting_mark: (MarkNumber, Option<BootId>),
+    /// What the next boot will require of the registry. See [`remember_marks`].
+    pub lasting_mark: StoredMark,
     /// The last of those that has reached the disk.
     pub stored_mark: MarkNumber,
     queue: Queue,
@@ -264,10 +299,18 @@ impl Shared {
                 self.mark_wanted.notify_one();
                 call.responder.reply(&state.stored_mark);
             }
-            LogServerCall::CheckIncarnations(Inbound { request, responder, .. }) => {
-                let registry = registry.clone();
-                let check = async move { responder.reply(&registry.is_still_in_any(&request.0).await) };
-                self.env.spawn(check).detach();
+            LogServerCall::KeepLog(Inbound { request, responder, .. }) => {
+                self.answer_as_keeper(responder, |it| it.keep(request))
+            }
+            LogServerCall::GetKeeperStatus(call) => self.env.spawn(self.clone().keeper_status(call)).detach(),
+            LogServerCall::WatchKeeper(call) => {
+                self.env.spawn(async move { call.responder.left().await }).detach()
+            }
+            LogServerCall::ChangeKeepers(Inbound { request, responder, .. }) => {
+                self.answer_as_keeper(responder, |it| it.vote(request))
+            }
+            LogServerCall::InstallKeepers(Inbound { request, responder, .. }) => {
+                self.answer_as_keeper(responder, |it| it.install(request))
             }
             LogServerCall::GetUnbrokenSince(Inbound { request, responder, .. }) => {
                 let (this, registry) = (self.clone(), registry.clone());
@@ -298,10 +341,28 @@ impl Shared {
         }
     }
 
+    fn answer_as_keeper<C: Call<Reply: Send>>(
+        &self,
+        responder: Responder<C>,
+        step: impl FnOnce(&mut KeeperState) -> C::Reply + 'static,
+    ) {
+        let answer = self.keeper.step(step);
+        self.env.spawn(async move { responder.reply(&answer.await) }).detach();
+    }
+
+    async fn check_disk(&self) -> Result<()> {
+        let checked = require_sound_disk(self).await;
+        checked.map_err(|error| Error::Unavailable(format!("the disk fails its check: {error}")))
+    }
+
+    async fn keeper_status(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<GetKeeperStatus>) {
+        let is_sound = async { request != GetKeeperStatus::CheckingDisk || self.check_disk().await.is_ok() };
+        let (status, is_sound) = futures::join!(self.keeper.status(&self.env, request), is_sound);
+        responder.reply(&status.filter(|_| is_sound));
+    }
+
     async fn survey_if_sound(self: Arc<Self>, call: Inbound<GetReplicaStatus>) {
-        let checked = require_sound_disk(&self).await;
-        let checked =
-            checked.map_err(|error| Error::Unavailable(format!("the disk fails its check: {error}")));
+        let checked = self.check_disk().await;
         call.responder.finish(checked.map(|()| self.survey(&call.request)));
     }
 
@@ -326,9 +387,8 @@ impl State {
             self.store.supersede(survey.log, std::mem::replace(&mut previous, later.ledger), *later);
         }
         self.store.keep_room(survey.log, survey.snapshot_bytes, survey.deletions);
-        survey.still_open.iter().for_each(|word| self.contacts.note_still_open(survey.log, word));
-        let (holdings, recency) = (self.store.holdings(survey.log), self.contacts.recency(survey.log));
-        ReplicaStatus { room: self.queue.less_waiting(holdings.room), recency, ..holdings }
+        let holdings = self.store.holdings(survey.log);
+        ReplicaStatus { room: self.queue.less_waiting(holdings.room), ..holdings }
     }
 
     fn take_unsurveyed(&mut self) -> BTreeSet<LogId> {

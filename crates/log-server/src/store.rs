@@ -206,7 +206,6 @@ impl Store {
         ReplicaStatus {
             fence: log.fence(),
             latest: log.ledgers.last_key_value().map(|(&number, ledger)| (number, ledger.acknowledged)),
-            recency: Default::default(),
             scrub: Default::default(),
             held: ledgers.flat_map(|(&number, ledger)| ledger.held().map(move |run| (number, run))).collect(),
             identity: self.identity,

@@ -42,3 +42,30 @@ pub const SCRUB_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// A caller who waits for a pass is told after this long that it has not ended. Most take less.
 pub const SCRUB_ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Each keeper asks the next this often. A silent one is replaced after this and two timeouts, and one that has stopped at once.
+pub const KEEPER_INTERVAL: Duration = Duration::from_secs(1);
+
+/// While some keeper does not count, the pause is at first this short, since takeovers may be waiting.
+pub const KEEPER_RETRY: Duration = Duration::from_millis(20);
+
+/// As long as an owner waits for a log server.
+pub const KEEPER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// While a keeper does not count, a server must answer within this to take its place. A slower one can join in a later change.
+pub const KEEPER_HURRY: Duration = Duration::from_millis(250);
+
+/// A call to a server whose disk hangs never fails by itself. A change is two synced writes, and handing it over is one.
+pub const KEEPER_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The servers that `anabranch init` chose have so many rounds, or about a second, to register.
+pub const KEEPER_FIRST_ROUNDS: u32 = 7;
+
+/// Each keeper leaves a change to the one before it for this long. Two at once are safe, but undo each other's work.
+pub const KEEPER_TURN: Duration = Duration::from_millis(500);
+
+/// So many of a zone's servers are tried in a round, so a lost zone of a hundred costs no more than one of five.
+pub const KEEPER_CANDIDATES: usize = 5;
+
+/// Enough for a read and a write on a slow registry. The keepers' rounds go on while it is away.
+pub const KEEPER_REGISTRY_TIMEOUT: Duration = Duration::from_secs(5);

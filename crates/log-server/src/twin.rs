@@ -7,11 +7,11 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anabranch_model::{ClusterId, Error, LogId, Result};
+use anabranch_model::{Checksum, ClusterId, Error, LogId, Result};
 use anabranch_platform::{Env, Listener};
-use anabranch_registry::Registry;
 use anabranch_registry::records::LogServerRecord;
-use anabranch_wire::calls::log_server::GetAcknowledged;
+use anabranch_registry::{Registry, SessionNonce};
+use anabranch_wire::calls::log_server::{FindNonce, GetAcknowledged, NonceSearch};
 use anabranch_wire::rpc::{Peer, PeerSettings};
 
 use crate::Settings;
@@ -23,19 +23,16 @@ pub async fn require_no_twin(
     env: &Env,
     registry: &Registry,
     cluster: ClusterId,
-    Settings { name, address, .. }: &Settings,
+    Settings { name, .. }: &Settings,
     manifest: &Manifest,
     listener: &mut dyn Listener,
 ) -> Result<()> {
     let Some(twin) = registry.get_patiently::<LogServerRecord>(name).await?.map(|it| it.value) else {
         return Ok(());
     };
-    let peer = || {
-        let settings = PeerSettings { cluster: Some(cluster), rpc_timeout: RPC_TIMEOUT };
-        Peer::new(env, twin.address.clone(), settings).expect_boot(twin.identity.boot).clone()
-    };
-    let (anonymous, question) =
-        (peer(), GetAcknowledged { log: LogId::Controller, ledger: Default::default() });
+    let settings = PeerSettings { cluster: Some(cluster), rpc_timeout: RPC_TIMEOUT };
+    let anonymous = Peer::new(env, twin.address.clone(), settings).expect_boot(twin.identity.boot).clone();
+    let question = GetAcknowledged { log: LogId::Controller, ledger: Default::default() };
     let answer = tokio::select! {
         biased;
         answer = anonymous.call_as_any_node().call(&question) => answer,
@@ -56,14 +53,16 @@ pub async fn require_no_twin(
             "This registry may be a copy's. Check where --registry leads, or stop that server first",
         ));
     }
-    // A copy's registry at first names the original's servers. They deny this process, so the copy's own can start.
-    let own = registry.register_own_boot(name, address).await?;
-    let known = peer();
-    let is_admitted = known.call_as(own).call(&question).await.is_ok();
-    if !is_admitted {
+    // A copy's registry at first names the original's servers, and the copy's own must be able to start. Only a namesake that
+    // reads its own registry can show that this is another. One that has lost the registry denies every new caller alike.
+    let key = format!("start-{}:0", Checksum::of(name.as_str().as_bytes()).0);
+    let question = FindNonce { node: key.parse()?, nonce: env.secret() };
+    registry.put(&question.node, &SessionNonce(question.nonce)).await?;
+    let search = anonymous.call(&question).await;
+    let is_still_there = registry.get_patiently::<SessionNonce>(&question.node).await?;
+    if search == Ok(NonceSearch::Absent) && is_still_there.is_some_and(|it| it.value.0 == question.nonce) {
         return Ok(());
     }
-    registry.withdraw_boot(name, address, own.boot).await?;
     Err(refusal("Give this one a name and an address of its own, or stop that server first"))
 }
 

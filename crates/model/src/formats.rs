@@ -18,8 +18,10 @@ pub const CONTROLLER_LOG: Format = Format::new("controller-log", "the controller
 pub const CONTAINER_LOG: Format = Format::new("container-log", "a container's log", 9);
 /// Their names, blocks, events and index pages.
 pub const OBJECTS: Format = Format::new("objects", "long-term objects", 5);
-/// Every file in a log server's folder.
+/// Every file in a log server's folder, but for a keeper's.
 pub const JOURNAL: Format = Format::new("journal", "a log server's journal", 2);
+/// The two files in a log server's folder in which it keeps logs' records.
+pub const KEEPER_FILE: Format = Format::new("keeper-file", "a keeper's file", 1);
 pub const REGISTRY: Format = Format::new("registry", "the registry's records", 9);
 pub const REGISTRY_FILE: Format = Format::new("registry-file", "the embedded registry's file", 1);
 pub const CUT: Format = Format::new("cut", "a cut or a position", 2);

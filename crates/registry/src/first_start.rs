@@ -3,20 +3,21 @@
 //! An empty registry and an old backup look alike, so no node ever creates a cluster. It waits, and answers the *roll
 //! calls* by which `init` finds out who is there. Those go through the registry, so `init` needs to reach nothing else.
 //!
-//! The cluster's id and the controller's first ledger are one record. So every backup that has the id has a ledger, whose
-//! takeover needs witnesses, and any earlier backup starts nothing.
+//! The cluster's id and the controller's first ledger are one record, and its first keepers are written before that. So every
+//! backup that has the id names keepers, who know whether the cluster has gone on, and any earlier backup starts nothing.
 
 use std::collections::BTreeMap;
 
 use anabranch_model::formats::STORED;
 use anabranch_model::{BootId, ClusterId, Error, Level, LogId, NodeName, OwnerEpoch, Result};
 use anabranch_platform::HealthReport;
+use anabranch_wire::calls::keepers::KeeperSet;
 use serde::{Deserialize, Serialize};
 
 use crate::records::{Cluster, Founding, LogRecord, LogServerRecord, Owner};
 use crate::registry::path;
 use crate::tuning::REQUEST_TIMEOUT;
-use crate::{Record, Registry, Swap, Watched};
+use crate::{Record, Registry, Swap, Watched, choose_keepers};
 
 /// `init` makes one after another, so that it counts only nodes that have answered lately.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +136,10 @@ impl Registry {
     ///
     /// Without a `founding` no controller can ever lead, which suits only a log server that is tried by itself.
     pub async fn create_cluster(&self, id: ClusterId, founding: Option<Founding>) -> Result<ClusterId> {
+        if let Some(founding) = &founding {
+            let members = choose_keepers(&founding.servers, &KeeperSet::default());
+            self.publish_keepers(id, &KeeperSet { members, ..KeeperSet::default() }).await?;
+        }
         let (level, versions) = (self.env.level().build.level, STORED.map(|format| format.version));
         let cluster = Cluster { id, founding, level, raising_to: None, versions };
         Ok(match self.swap(Cluster::KEY, None, &cluster).await? {
@@ -144,16 +149,6 @@ impl Registry {
                 id
             }
         })
-    }
-
-    /// The log servers that `init` named, and that have yet to register. They belong to the cluster all the same.
-    pub async fn unregistered_founders(&self) -> Result<Vec<LogServerRecord>> {
-        let (cluster, registered) = futures::try_join!(
-            self.get_patiently::<Cluster>(Cluster::KEY),
-            self.ever_registered::<LogServerRecord>()
-        )?;
-        let founders = cluster.and_then(|it| it.value.founding).into_iter().flat_map(|it| it.servers);
-        Ok(founders.filter(|it| !registered.contains(&it.name)).collect())
     }
 
     /// Says why the node waits, in its log and at `/readyz`.

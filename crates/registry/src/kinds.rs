@@ -28,6 +28,7 @@ pub(crate) fn visit_kinds(kinds: &mut impl KindVisitor) {
     kinds.add::<crate::KnownServers>();
     kinds.add::<ControllerRecord>();
     kinds.add::<LogRecord>();
+    kinds.add::<anabranch_wire::calls::keepers::KeeperSet>();
     kinds.add::<TokenRecord>();
     kinds.add::<ContinuityNonce>();
     kinds.add::<DeletionClaim>();

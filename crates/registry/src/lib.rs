@@ -1,4 +1,4 @@
-//! The registry: who is in the cluster, who owns each log, and which ledgers a log is made of.
+//! The registry: who is in the cluster, and a copy of each log's record, which says who owns it and which ledgers it is made of.
 //!
 //! It is on no append's or commit's path. A [`Backend`] holds bytes, and [`Registry`] gives them types.
 
@@ -14,6 +14,7 @@ pub mod first_start;
 mod fork_guard;
 mod health;
 mod incarnations;
+mod keepers;
 mod kinds;
 mod known_servers;
 mod levels;
@@ -37,6 +38,7 @@ pub use anabranch_wire::calls::registry::{
 pub use backend::{Backend, MAX_VALUE_BYTES, Membership, Session, Update};
 pub use boots::KnownBoots;
 pub use fork_guard::{ForkGuard, IfStale, MarkRequirement, SessionNonce};
+pub use keepers::{MOST_KEEPERS, choose_keepers};
 pub use known_servers::KnownServers;
 pub use levels::Finalised;
 pub use location::Location;

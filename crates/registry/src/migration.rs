@@ -23,6 +23,7 @@ static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
         .added("Restoration", "locks_names")
         .added("Restoration", "suspends_tokens")
         .added("TokenDescription", "suspended")
+        .added("LogRecord", "version")
         .build()
 });
 

@@ -9,6 +9,7 @@ use anabranch_model::{
     OwnerEpoch, StreamId, Zone,
 };
 use anabranch_platform::Env;
+use anabranch_wire::calls::keepers::RecordVersion;
 use anabranch_wire::calls::log_server::{Identity, LogStart, MarkNumber};
 use anabranch_wire::calls::orders::RecentLeaders;
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::continuity::{ContinuityNonce, DeletionClaim};
 use crate::{Marks, Record, Registry, Swap};
 
-/// That of three copies. In a time that a registry has lost, a log may have had so few, whatever it had before or has now.
+/// That of three copies, and so the fewest log servers with which a cluster can run.
 pub const LEAST_QUORUM: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -378,9 +379,13 @@ impl Drainable for HostRecord {
 }
 
 /// A log. Only the owner named here writes it, except to become the owner.
+///
+/// The keepers have each version before the registry does, and an owner uses it only once both have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogRecord {
     pub owner: Owner,
+    /// Of the other fields. A claim in the registry leaves it as it is.
+    pub version: RecordVersion,
     /// Entries before this are truncated.
     pub start: Lsn,
     /// Where a takeover starts to replay.
@@ -400,6 +405,7 @@ impl LogRecord {
     pub fn new(owner: Owner) -> Self {
         Self {
             owner,
+            version: RecordVersion::default(),
             start: Lsn(0),
             checkpoint: Lsn(0),
             snapshot_bytes: 0,

@@ -70,6 +70,7 @@ impl ReleasedCluster {
                 cluster.id
             )));
         }
+        registry.found_keepers_among_all(cluster.id).await?;
         cluster.level = registry.env.level().build.level;
         registry.env.level().raise(cluster.level);
         cluster.raising_to = None;

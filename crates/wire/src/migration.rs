@@ -60,6 +60,8 @@ fn changes() -> Changes {
         .converted("WriterFact", "FirstEvent", |_: EventSample| WriterFact::nothing())
         .reverted("WriterFact", "Locked", |()| Some(WriterFact::nothing()))
         .reverted("WriterFact", "Unlocked", |()| Some(WriterFact::nothing()))
+        .added("LogServerStatus", "keeper")
+        .dispensable("LogServerStatus", "keeper")
 }
 
 #[test]

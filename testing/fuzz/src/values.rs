@@ -58,6 +58,7 @@ fn records(dice: &mut Dice) -> Result<()> {
         dice,
         &LogRecord {
             leaders: Default::default(),
+            version: Default::default(),
             owner,
             start: Lsn(5),
             checkpoint: Lsn(6),

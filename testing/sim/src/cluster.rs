@@ -19,6 +19,7 @@ use crate::restarts::RestartJudge;
 use crate::{Chance, Process};
 
 const PORT: u16 = 7400;
+pub(crate) const OTHER_MEMBER: &str = "diverged-registry";
 
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -167,6 +168,22 @@ impl Cluster {
         self.registry.lose_writes_of(process.node.name());
     }
 
+    /// From now on, these processes are answered by a member of the registry that goes on by itself from `state`.
+    /// It may be done once. [`Cluster::end_divergence`] brings them back, and what that member has taken is then lost.
+    pub fn diverge_registry(&self, state: MemoryStore, processes: &[&str]) {
+        self.world.env().count("fault_registry_diverged");
+        let address = address_of(&self.world.node(OTHER_MEMBER));
+        Process::new(&self.world, OTHER_MEMBER, move |env| {
+            serve_registry(env, state.clone(), address.clone())
+        })
+        .start();
+        self.registry.set_diverged(processes.iter().map(|it| it.to_string()).collect());
+    }
+
+    pub fn end_divergence(&self) {
+        self.registry.set_diverged(Default::default());
+    }
+
     /// Since this was last called.
     pub fn take_registry_traffic(&self) -> crate::RegistryTraffic {
         self.registry.take_traffic()
@@ -274,6 +291,9 @@ fn log_server(
         async move {
             let listener = env.listen(&settings.address).await.expect("the port is free");
             let error = anabranch_log_server::run(&env, disk, registry, listener, settings).await;
+            if world.count("fault_registry_diverged") > 0 {
+                return env.count("log_server_stopped_by_a_diverged_registry");
+            }
             if restarts.excuses(node.name(), &error) {
                 return;
             }

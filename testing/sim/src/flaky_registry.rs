@@ -1,8 +1,10 @@
 //! A way to the registry on which writes go astray in every way that [`Backend`] allows.
+//!
+//! It can also lead to a member that has *diverged*, which no backend allows, and which etcd does after one returns with an old disk.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anabranch_model::{Error, Result};
@@ -17,6 +19,7 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 
 use crate::Chance;
+use crate::cluster::{OTHER_MEMBER, address_of};
 use crate::restarts::RestartJudge;
 
 const LONGEST_DELAY: Duration = Duration::from_secs(4);
@@ -32,6 +35,8 @@ pub struct FlakyRegistry {
     readers_only: Arc<Mutex<BTreeSet<String>>>,
     traffic: Arc<Mutex<RegistryTraffic>>,
     pub restarts: RestartJudge,
+    /// The processes that the other member answers.
+    diverged: Arc<Mutex<BTreeSet<String>>>,
 }
 
 /// What all of a cluster's processes have asked of the registry.
@@ -54,6 +59,7 @@ impl FlakyRegistry {
             restarts,
             readers_only: Arc::default(),
             traffic: Arc::default(),
+            diverged: Arc::default(),
         }
     }
 
@@ -73,9 +79,18 @@ impl FlakyRegistry {
         self.readers_only.lock().clear();
     }
 
+    pub fn set_diverged(&self, processes: BTreeSet<String>) {
+        *self.diverged.lock() = processes;
+    }
+
     pub fn connect(&self, env: &Env) -> Registry {
         self.restarts.note_start(&self.user);
-        let path = Path { env: env.clone(), real: self.location.backend(env), flaky: self.clone() };
+        let path = Path {
+            env: env.clone(),
+            real: self.location.backend(env),
+            other: OnceLock::new(),
+            flaky: self.clone(),
+        };
         Registry::new(env, Arc::new(path))
     }
 
@@ -92,17 +107,27 @@ impl FlakyRegistry {
 struct Path {
     env: Env,
     real: Arc<dyn Backend>,
+    other: OnceLock<Arc<dyn Backend>>,
     flaky: FlakyRegistry,
 }
 
 impl Path {
+    /// Sessions and incarnations are always the first member's, so nothing shows a process that it has changed sides.
+    fn member(&self) -> &dyn Backend {
+        if !self.flaky.diverged.lock().contains(&self.flaky.user) {
+            return &*self.real;
+        }
+        let address = || address_of(&self.flaky.world.node(OTHER_MEMBER));
+        &**self.other.get_or_init(|| Location::Embedded(address()).backend(&self.env))
+    }
+
     async fn write(
         &self,
         key: &str,
         expected: Option<Revision>,
         value: Option<Bytes>,
     ) -> Result<Swap<Bytes>> {
-        let swap = self.real.swap(key, expected, value).await?;
+        let swap = self.member().swap(key, expected, value).await?;
         if let Swap::Written(revision) = swap {
             self.flaky.restarts.note_write(&self.flaky.user, key, revision);
         }
@@ -122,15 +147,15 @@ impl Path {
 #[async_trait]
 impl Backend for Path {
     async fn get(&self, key: &str) -> Result<Option<Versioned<Bytes>>> {
-        self.counted(self.real.get(key), |found| found.iter().len()).await
+        self.counted(self.member().get(key), |found| found.iter().len()).await
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing<Bytes>> {
-        self.counted(self.real.list(prefix), |listing| listing.entries.len()).await
+        self.counted(self.member().list(prefix), |listing| listing.entries.len()).await
     }
 
     async fn list_changes(&self, prefix: &str, since: Revision) -> Result<Listing<Bytes>> {
-        self.counted(self.real.list_changes(prefix, since), |listing| listing.entries.len()).await
+        self.counted(self.member().list_changes(prefix, since), |listing| listing.entries.len()).await
     }
 
     async fn count_writes(&self, prefix: &str) -> Result<Vec<(Bytes, u64)>> {
@@ -175,7 +200,7 @@ impl Backend for Path {
 
     async fn watch(&self, prefix: &str, since: Revision) -> Result<()> {
         self.flaky.restarts.note_watch(&self.flaky.user, prefix, since);
-        self.counted(self.real.watch(prefix, since), |()| 0).await
+        self.counted(self.member().watch(prefix, since), |()| 0).await
     }
 
     fn session(&self) -> Option<Session> {

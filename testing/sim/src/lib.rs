@@ -10,6 +10,7 @@ mod credential;
 mod faults;
 mod flaky_registry;
 pub mod kafka;
+mod keepers;
 mod ledger;
 pub mod pipeline;
 mod process;

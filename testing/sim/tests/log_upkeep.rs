@@ -64,7 +64,12 @@ async fn start(world: &World, log_servers: usize) -> (Arc<Cluster>, LogClient) {
 async fn add_client(cluster: &Cluster, name: &str) -> (LogClient, Registry) {
     let (id, address) = (cluster.id, cluster.world.node(name).address(1));
     let node = Node { name: name.parse().unwrap(), machine: name.parse().unwrap(), address, zone: None };
-    let settings = LogSettings { entry_bytes: 4 << 10, replay_bytes: 64 << 10, ..LogSettings::default() };
+    let settings = LogSettings {
+        entry_bytes: 4 << 10,
+        replay_bytes: 64 << 10,
+        believe_after: cluster.shape.believe_after,
+        ..LogSettings::default()
+    };
     let (sender, mut clients) = tokio::sync::mpsc::channel(1);
     cluster.add(name, move |env, registry| {
         let client = LogClient::new(&env, &registry, id, node.clone(), settings.clone());
@@ -138,12 +143,20 @@ fn an_entry_that_every_server_is_slow_to_store_is_not_sent_to_new_ledgers_for_ev
 
 #[test]
 fn a_log_finds_the_servers_whose_disks_work_among_many_that_are_stuck() {
-    World::run(0, async |world| {
-        let (cluster, client) = start(&world, 10).await;
-        let log = take_over(&client, LogId::Controller, 1).await;
-        cluster.log_servers[..8].iter().for_each(|server| server.node.disk().stall(true));
-        world.env().timeout(300 * SECOND, append(&log, 1)).await.expect("it was never acknowledged");
-    });
+    for believe_after in [Some(SECOND), None] {
+        World::run(0, async |world| {
+            let cluster = Cluster::start(&world, Shape { believe_after, ..shape(10) }).await;
+            let log = take_over(&add_client(&cluster, "owner").await.0, LogId::Controller, 1).await;
+            cluster.log_servers[..8].iter().for_each(|server| server.node.disk().stall(true));
+            let mut appended = std::pin::pin!(append(&log, 1));
+            // Four of the five keepers are among them.
+            if believe_after.is_none() {
+                assert!(world.env().timeout(30 * SECOND, &mut appended).await.is_none());
+                cluster.keepers().await[2..].iter().for_each(|keeper| keeper.node.disk().stall(false));
+            }
+            world.env().timeout(300 * SECOND, appended).await.expect("it was never acknowledged");
+        });
+    }
 }
 
 #[test]

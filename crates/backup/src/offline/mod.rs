@@ -39,7 +39,7 @@ use crate::{Kind, Progress, Run, Saved, Target};
 pub struct OfflineBackup {
     /// The log servers', each with a name for messages.
     pub folders: Vec<(String, Arc<dyn Disk>)>,
-    /// How many the cluster had. No folder can tell.
+    /// How many the cluster had. The folders name only the keepers and the members of open ledgers, and an earlier release's name none.
     pub log_servers: usize,
     /// Goes on past whatever is missing or damaged, and names it in [`Saved::gaps`].
     pub accepts_loss: bool,

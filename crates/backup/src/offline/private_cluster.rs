@@ -65,6 +65,7 @@ impl PrivateCluster {
                     .await?;
             self.spawn(server.serve(listener));
         }
+        self.registry().found_keepers_among_all(self.id).await?;
         LogClient::registered(&self.env, &self.registry(), self.id, node("offline-import"), log_settings())
             .await
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anabranch_ledger::{Init, Initialised};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::Registry;
+use anabranch_registry::records::LogServerRecord;
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
@@ -54,7 +55,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             Init { copies: settings.copies.copies, shares_storage: settings.share_storage, ..Init::new(env) };
         match init.run(env, &registry, waiting).await? {
             Initialised::Created(servers) => {
-                env.timeout(START_TIMEOUT, await_start(env, &registry)).await;
+                env.timeout(START_TIMEOUT, await_start(env, &registry, &servers)).await;
                 let (id, names) =
                     (init.id.to_string(), Vec::from_iter(servers.iter().map(|it| it.name.as_str())));
                 let text = format!("Created cluster {id}, with the log servers {}.", joined(&names, ", "));
@@ -68,9 +69,11 @@ pub fn run(settings: &Settings) -> Result<()> {
     })
 }
 
-async fn await_start(env: &Env, registry: &Registry) {
+async fn await_start(env: &Env, registry: &Registry, servers: &[LogServerRecord]) {
     let mut backoff = Backoff::default();
-    while registry.unregistered_founders().await.is_ok_and(|servers| !servers.is_empty()) {
+    while let Ok(started) = registry.ever_registered::<LogServerRecord>().await
+        && servers.iter().any(|it| !started.contains(&it.name))
+    {
         backoff.wait(env).await;
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anabranch_client::Status;
 use anabranch_model::Error;
 use anabranch_registry::records::LostDisk;
-use anabranch_wire::calls::control::{Problem, ZoneStatus};
+use anabranch_wire::calls::control::{KeeperStanding, Problem, ZoneStatus};
 use anabranch_wire::calls::health::Verdict;
 use anabranch_wire::calls::log_server::ScrubReport;
 use anabranch_wire::calls::orders::{ContainerReport, ObjectCheck, Phase};
@@ -156,8 +156,13 @@ fn scrubbed(ScrubReport { age, damaged, .. }: ScrubReport) -> String {
 fn log_servers(status: &Status) -> String {
     let rows = status.log_servers.iter().map(|server| {
         let room = server.room.map(|room| format!("{} of {}", size(room.free_bytes), size(room.total_bytes)));
+        let keeper = match server.keeper {
+            Some(KeeperStanding::Counts) => "yes",
+            Some(KeeperStanding::DoesNotCount) => "DOES NOT COUNT",
+            None => "no",
+        };
         format!(
-            "{}\t{}\t{}\t{}\t{}{}",
+            "{}\t{}\t{}\t{keeper}\t{}\t{}{}",
             server.name,
             server.machine,
             server.address,
@@ -166,7 +171,7 @@ fn log_servers(status: &Status) -> String {
             notes(server.draining, server.verdict)
         )
     });
-    table("LOG SERVER\tMACHINE\tADDRESS\tSCRUBBED\tFREE", rows)
+    table("LOG SERVER\tMACHINE\tADDRESS\tKEEPER\tSCRUBBED\tFREE", rows)
 }
 
 fn logs(status: &Status) -> String {

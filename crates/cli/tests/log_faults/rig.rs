@@ -66,11 +66,12 @@ impl Rig {
         };
         let registry = etcd.location().parse::<Location>()?.connect(&env);
         // `anabranch init` would also begin the controller's log, which nothing here would own and repair.
-        registry.create_cluster(ClusterId(env.secret()), None).await?;
+        let id = registry.create_cluster(ClusterId(env.secret()), None).await?;
         let ports = (0..copies).map(|_| Port::reserve()).collect::<Result<Vec<_>>>()?;
         let servers = (0..copies).map(|index| launcher.start(Role::LogServer, index, ports[index].address()));
         let mut servers = servers.collect::<Result<Vec<_>>>()?;
         servers.iter_mut().try_for_each(Node::wait_until_serving)?;
+        registry.found_keepers_among_all(id).await?;
         let orders = Orders {
             registry: etcd.location(),
             epoch: OwnerEpoch(0),

@@ -19,7 +19,6 @@ fn latency_is_soon_normal_after_a_choke_of_an_owner_among_10_hosts() {
 }
 
 #[test]
-#[should_panic(expected = "latency is not normal")] // Known bug 1051
 fn latency_is_soon_normal_after_a_choke_of_an_owner_among_80_hosts() {
     run_with(true, 80, 1, latency_is_normal_within_five_seconds_of_a_choke_of_an_owners_machine);
 }

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anabranch_ledger::FailureDomains;
+use anabranch_ledger::{FailureDomains, KeeperCensus};
 use anabranch_model::{ContainerId, Error, GroupName, LogId, NodeName, Result, codec};
 use anabranch_platform::Timing;
-use anabranch_registry::records::{HostRecord, LogRecord, LogServerRecord};
+use anabranch_registry::records::{HostRecord, LogRecord, LogServerRecord, LostDisk};
 use anabranch_wire::calls::control::{
     Cause, GetCheckedStatus, GetStatus, HostStatus, LogServerStatus, LogStatus, Problem, Status,
 };
 use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::GetReplicaStatus;
 use anabranch_wire::rpc::{Call, Inbound, Responder};
-use futures::future::{join, join3, try_join3};
+use futures::future::{join, try_join4};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 
@@ -84,21 +84,27 @@ impl Leader {
         let sick = self.state().placement.sick.clone();
         let read_only = self.salvage.as_ref().map(|salvage| salvage.evidence.clone());
         async move {
-            let listings = try_join3(
+            let listings = try_join4(
                 survey_log_servers(&context, GetReplicaStatus::of(LogId::Controller)),
                 list_hosts(&context, observations),
                 list_logs(&context),
+                context.logs.read_keepers(),
             );
             let (listings, mut registry) = join(
                 context.registry.read_within(REGISTRY_ANSWERS_WITHIN, listings),
                 context.registry.check_health(),
             )
             .await;
-            let (log_servers, mut hosts, logs) = listings?;
+            let (log_servers, mut hosts, logs, keepers) = listings?;
             // A frozen zone keeps them all waiting.
-            let (mut log_servers, ready, members): (Vec<_>, _, _) =
-                join3(log_servers.collect(), ready_standbys(&context), context.registry.probe_members())
-                    .await;
+            let (mut log_servers, ready, members, keepers): (Vec<_>, _, _, _) = futures::join!(
+                log_servers.collect(),
+                ready_standbys(&context),
+                context.registry.probe_members(),
+                context.logs.keeper_census(keepers)
+            );
+            log_servers.iter_mut().for_each(|it| it.keeper = keepers.standing_of(&it.name));
+            problems.extend(too_few_keepers(&keepers));
             let is_new = |address| registry.members.iter().all(|(known, _)| known != address);
             let found = Vec::from_iter(members.faults.iter().filter(|(address, _)| is_new(address)).cloned());
             registry.members.extend(found);
@@ -110,7 +116,7 @@ impl Leader {
                 .iter_mut()
                 .for_each(|it| it.verdict = sick.get(&Component::LogServer(it.name.clone())).copied());
             Ok(Status {
-                zones: zone_statuses(&context, &hosts, &log_servers, &logs, &ready, &members).await,
+                zones: zone_statuses(&context, &hosts, &log_servers, &logs, &ready, &members, &keepers).await,
                 logs: logs.into_iter().map(describe_log).collect(),
                 problems,
                 commits: context.env.metrics().latencies(Timing::Commit),
@@ -127,6 +133,17 @@ impl Leader {
             .diagnosed())
         }
     }
+}
+
+fn too_few_keepers(KeeperCensus { set, counting, .. }: &KeeperCensus) -> Option<Problem> {
+    let detail = format!(
+        "only {} of {} count, so no log can change its owner or its servers, or be truncated. Start the others, or run `{}` \
+         for one that is gone for good",
+        counting.len(),
+        set.members.len(),
+        LostDisk::COMMAND
+    );
+    (counting.len() < set.majority()).then(|| Cause::NodeDown.of("the keepers", detail))
 }
 
 /// One that has never joined, or has not been replaced, leaves logs as short of a copy as one that is down.
@@ -179,7 +196,17 @@ pub async fn survey_log_servers(
         survey.map(move |holdings| {
             let own = holdings.ok().filter(|holdings| holdings.identity == identity);
             let (room, scrub) = (own.as_ref().map(|it| it.room), own.map(|it| it.scrub).unwrap_or_default());
-            LogServerStatus { name, machine, zone, address, draining, verdict: None, room, scrub }
+            LogServerStatus {
+                name,
+                machine,
+                zone,
+                address,
+                draining,
+                verdict: None,
+                room,
+                scrub,
+                keeper: None,
+            }
         })
     });
     Ok(surveys.collect::<FuturesUnordered<_>>())

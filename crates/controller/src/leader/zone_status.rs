@@ -1,17 +1,16 @@
 //! Whether the cluster would go on if one zone were lost now.
 //!
-//! Outside that zone it needs a quorum of every log, most of the registry's members, a controller and a host. A node that
+//! Outside that zone it needs a quorum of every log, most keepers, most of the registry's members, a controller and a host. A node that
 //! is down already does not count, and nor does one that names no zone, since it may be in any.
-//! A log server counts only if its disk has just taken a write. A takeover also needs a log server whose own connections to
-//! most of the registry's members have lasted, and the leader's say nothing of those.
+//! A log server counts only if its disk has just taken a write.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use anabranch_ledger::Lack;
+use anabranch_ledger::KeeperCensus;
 use anabranch_model::{Address, LogId, Zone};
+use anabranch_registry::Membership;
 use anabranch_registry::records::{ControllerRecord, LogRecord};
-use anabranch_registry::{Incarnation, Membership};
 use anabranch_wire::calls::control::{HostStatus, LogServerStatus, ZoneStatus};
 use futures::future::join_all;
 
@@ -30,6 +29,7 @@ pub async fn zone_statuses(
     logs: &[(LogId, LogRecord)],
     ready: &BTreeSet<Arc<Address>>,
     members: &Membership,
+    keepers: &KeeperCensus,
 ) -> Vec<ZoneStatus> {
     let ControllerContext { name, registry, .. } = context;
     let controllers = Vec::from_iter(registry.follow::<ControllerRecord>().view().values().cloned());
@@ -45,30 +45,21 @@ pub async fn zone_statuses(
     let up = log_servers.iter().filter(|it| it.room.is_some()).map(|it| it.name.clone()).collect();
     let working = Vec::from_iter(members.serving.iter().map(|member| zone_at(member, &nodes)));
     let members_in = |zone: &Zone| working.iter().filter(|it| **it == Some(zone)).count();
-    // The embedded registry has no members, and gives every process the same incarnation.
-    let common = if members.size == 0 { Some(registry.incarnations().await) } else { None };
-    let would_vouch = |lasting: &[Incarnation], zone: &Zone| match &common {
-        Some(present) => lasting.iter().any(|it| present.contains(it)),
-        // A log server does not say which members it has.
-        None => lasting.len() > members.size / 2 + members_in(zone),
-    };
-    let needs = logs.iter().map(|(log, it)| context.logs.zones_needed_by(*log, it, &zones, &up, would_vouch));
+    let needs = logs.iter().map(|(log, it)| context.logs.zones_needed_by(*log, it, &zones, &up));
     let needs = join_all(needs).await;
 
     let status = |zone: &Zone| {
         let is_elsewhere = |other: &Option<Zone>| other.as_ref().is_some_and(|it| it != zone);
-        let [short, unwitnessed] = [Lack::Copies, Lack::Witness]
-            .map(|lack| needs.iter().filter(|it| it.get(zone) == Some(&lack)).count());
+        let short = needs.iter().filter(|it| it.contains(zone)).count();
+        let keepers_left =
+            log_servers.iter().filter(|it| is_elsewhere(&it.zone) && keepers.counting.contains(&it.name));
         let members_left = working.len() - members_in(zone);
         let loses_registry = members.size > 0 && 2 * members_left <= members.size;
         let mut controllers = controllers.iter().filter(|it| it.name == *name || ready.contains(&it.address));
         let risks = [
             (short > 0, format!("{short} of {} logs would have too few copies", logs.len())),
             (loses_registry, "the registry would have no quorum".into()),
-            (
-                unwitnessed > 0 && !loses_registry,
-                format!("the servers of {unwitnessed} logs have yet to reach all the registry's members"),
-            ),
+            (keepers_left.count() < keepers.set.majority(), "too few keepers would be left".into()),
             (!controllers.any(|it| is_elsewhere(&it.zone)), "no controller would be left".into()),
             (!hosts.iter().any(|it| it.up && is_elsewhere(&it.zone)), "no host would be left".into()),
         ];

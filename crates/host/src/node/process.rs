@@ -157,10 +157,10 @@ impl Node {
             .probes
             .storage_failure()
             .map(|why| Cause::Storage.of(&self.name, format!("long-term storage fails: {why}")));
-        let registry = self
-            .logs
-            .lacks_registry()
-            .then(|| Cause::Registry.of(&self.name, self.registry.health().why_silent()));
+        let registry = self.logs.lacks_registry().then(|| match self.logs.lacks_keepers() {
+            true => Cause::Registry.of(&self.name, "most keepers do not answer it"),
+            false => Cause::Registry.of(&self.name, self.registry.health().why_silent()),
+        });
         storage.into_iter().chain(registry).collect()
     }
 }

@@ -258,6 +258,7 @@ impl Rig {
         let (members, stand_ins) = Default::default();
         let record = LogRecord {
             leaders: Default::default(),
+            version: Default::default(),
             owner: Owner { epoch: pen.owner, claim: BootId(1), node, address, boot: BootId(1) },
             start: Lsn(start),
             checkpoint: Lsn(start),

@@ -12,7 +12,9 @@ use anabranch_model::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::calls::registry::Incarnation;
+use crate::calls::keepers::{
+    ChangeKeepers, GetKeeperStatus, InstallKeepers, KeepLog, KeeperStatus, Kept, Vote, WatchKeeper,
+};
 use crate::rpc::Registration;
 
 crate::service! {
@@ -26,11 +28,15 @@ crate::service! {
         7: GetAcknowledged -> Lsn,
         8: Vouch -> bool,
         9: MakeMark -> MarkNumber,
-        10: CheckIncarnations -> bool,
         20: GetUnbrokenSince -> Option<OwnerEpoch>,
         21: SetUnbrokenSince -> (),
         22: FindNonce -> NonceSearch,
         30: AwaitScrub -> bool,
+        40: KeepLog -> Kept,
+        41: GetKeeperStatus -> Option<KeeperStatus>,
+        42: ChangeKeepers -> Option<Vote>,
+        43: InstallKeepers -> (),
+        44: WatchKeeper -> (),
     }
 }
 
@@ -67,10 +73,6 @@ pub struct SetUnbrokenSince {
     pub boot: BootId,
     pub since: OwnerEpoch,
 }
-
-/// Has the server ask the registry, now, whether any of these still lasts.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CheckIncarnations(pub Vec<Incarnation>);
 
 /// Has the server make a mark in the registry soon, even if it is idle. The reply is the last one that it
 /// will require of any registry.
@@ -334,52 +336,9 @@ pub struct GetReplicaStatus {
     /// Where each ledger after the first begins, if the caller is the owner. What a lower ledger has from there on was
     /// sent again under the later one, or given up, and will never be read.
     pub later_ledgers: Vec<LogStart>,
-    /// If the caller is the owner, and has a quorum.
-    pub still_open: Option<StillOpen>,
     /// The server first makes sure that its disk takes writes, and still has its files. That waits for the disk, so owners
     /// seldom ask it.
     pub checks_files: bool,
-}
-
-/// An owner's word that every entry which the log has acknowledged is in `ledger` or an earlier one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StillOpen {
-    pub ledger: LedgerNumber,
-    /// The members' last [`Recency::incarnations`]. Each began before the word was given.
-    pub incarnations: Vec<Incarnation>,
-    /// Of all the cluster's log servers, from before the word was given. An owner of release 0.2.0 gives none.
-    pub boots: Option<BootsDigest>,
-}
-
-/// Stands for a set of boots, so it changes whenever one of their servers restarts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BootsDigest(u64);
-
-impl FromIterator<BootId> for BootsDigest {
-    /// Boots are random, so their sum will do.
-    fn from_iter<I: IntoIterator<Item = BootId>>(boots: I) -> Self {
-        Self(boots.into_iter().fold(0, |sum, boot| sum.wrapping_add(boot.0)))
-    }
-}
-
-/// What a takeover needs to tell whether the log can have gone on in a time that the registry has lost.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Recency {
-    /// The latest that the server has had.
-    pub still_open: Option<StillOpen>,
-    /// The registry's, as the server last read them. With etcd, there is one for each member that it is connected to.
-    pub incarnations: Vec<Incarnation>,
-    /// The registry's, as the server began to start.
-    pub incarnations_at_boot: Vec<Incarnation>,
-}
-
-impl Recency {
-    /// Those of the present incarnations that had begun when `ledger`, which is bound to this boot, was last known to be open.
-    pub fn lasting_since_open(&self, ledger: LedgerNumber) -> Vec<Incarnation> {
-        let word = self.still_open.iter().filter(|it| it.ledger == ledger).flat_map(|it| &it.incarnations);
-        let begun = Vec::from_iter(word.chain(&self.incarnations_at_boot));
-        self.incarnations.iter().filter(|it| begun.contains(it)).copied().collect()
-    }
 }
 
 impl GetReplicaStatus {
@@ -391,7 +350,6 @@ impl GetReplicaStatus {
             snapshot_bytes: 0,
             deletions: 0,
             later_ledgers: Vec::new(),
-            still_open: None,
             checks_files: false,
         }
     }
@@ -415,7 +373,6 @@ pub struct ReplicaStatus {
     pub confirmed: ConfirmedMarks,
     /// The log's latest ledger here, and its [`Tail::acknowledged`].
     pub latest: Option<(LedgerNumber, Lsn)>,
-    pub recency: Recency,
     pub scrub: ScrubReport,
 }
 

@@ -3,7 +3,7 @@
 //! | number | service | served by |
 //! | --- | --- | --- |
 //! | 1 | [`registry`] | the embedded registry |
-//! | 2 | [`log_server`] | log servers |
+//! | 2 | [`log_server`], with [`keepers`] | log servers |
 //! | 3 | [`file_store`] | the file store |
 //! | 4 | [`events`] | hosts, for clients and for each other |
 //! | 5 | [`control`] | the controller. Hosts pass these on, so clients never connect to it |
@@ -21,6 +21,7 @@ pub mod control;
 pub mod events;
 pub mod file_store;
 pub mod health;
+pub mod keepers;
 pub mod log_server;
 pub mod orders;
 pub mod registry;

@@ -121,6 +121,20 @@ fn a_missing_object_is_named() {
     }
 }
 
+/// The marks show nothing, since one folder is counted as missing.
+#[test]
+fn log_servers_that_the_keepers_name_are_missed_though_the_count_leaves_them_out() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        tuning.shape.log_servers = 5;
+        let rig = Rig::start(&world, tuning, 3).await;
+        rig.write(KEYS, 10).await.unwrap();
+        rig.deployment.stop_for_good();
+        let miscount = |it: &mut OfflineBackup| (it.folders, it.log_servers) = (it.folders[..3].into(), 4);
+        require_refusal(&rig, "a further log server: log-3, log-4", miscount).await;
+    });
+}
+
 #[test]
 fn log_servers_that_have_been_busy_and_are_not_counted_are_missed() {
     World::run(0, async |world| {

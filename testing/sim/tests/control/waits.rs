@@ -53,7 +53,10 @@ async fn require_the_wait_to_pass_on(rig: &Rig, log: LogId) {
 #[test]
 fn a_container_that_waits_for_a_log_server_stays_until_another_host_reaches_that_server() {
     at_seeds(2, async |world| {
-        let rig = start(world, sized(3, 3)).await;
+        // The leader's own log must go on without the keepers, or it could not assign the container again.
+        let mut tuning = sized(3, 3);
+        tuning.controller.log.believe_after = Some(SECOND);
+        let rig = start(world, tuning).await;
         leave_a_log_server_off(&rig, &[rig.owner_of(ContainerId(0)).await]).await;
         require_the_wait_to_pass_on(&rig, LogId::Container(ContainerId(0))).await;
     });
@@ -68,12 +71,18 @@ fn a_controller_that_waits_for_a_log_server_stays_until_another_reaches_that_ser
     });
 }
 
-/// Their owners can roll to the two that return. A takeover would have to wait for the third.
+/// Their owners can roll to the two that return, once the keepers have been told to do without the third.
 #[test]
 fn no_log_is_taken_from_its_owner_when_the_log_servers_lose_power_and_one_stays_off() {
     at_seeds(6, async |world| {
         let rig = start(world, sized(3, 3)).await;
+        let logs = (0..3).map(|it| LogId::Container(ContainerId(it)));
+        let owners = async || futures::future::join_all(logs.clone().map(|log| owner_of(&rig, log))).await;
+        let (before, cluster) = (owners().await, &rig.deployment.cluster);
         leave_a_log_server_off(&rig, &[]).await;
+        world.sleep(60 * SECOND).await;
+        assert_eq!(owners().await, before);
+        cluster.declare_lost(&cluster.log_servers[0]).await.unwrap();
         require_progress(&rig).await.unwrap();
     });
 }

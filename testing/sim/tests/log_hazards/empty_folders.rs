@@ -163,3 +163,46 @@ fn an_empty_folder_that_has_waited_does_not_take_the_name_of_a_server_that_has_r
         assert_eq!(contents(&scene.own(&client, 2).await).await, ["before"]);
     });
 }
+
+fn snapshot_disks(scene: &Scene) {
+    for old in &scene.cluster.log_servers {
+        scene.world.node(&format!("new-{}", old.name())).disk().restore(&old.node.disk().copy());
+    }
+}
+
+#[test]
+fn a_snapshot_does_not_take_the_name_of_a_server_that_runs_without_the_registry() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let client = scene.client("owner").await;
+        let log = scene.own(&client, 1).await;
+        world.sleep(3 * SECOND).await;
+        scene.cluster.log_servers.iter().for_each(|it| world.cut(&it.node, &world.node("registry")));
+        snapshot_disks(&scene);
+        append(&log, "after the snapshots").await;
+        start_namesakes(&scene, |_, new| new.clone());
+        world.sleep(30 * SECOND).await;
+        assert!(world.count("namesake_refused") >= 3);
+        assert_eq!(contents(&scene.own(&client, 2).await).await, ["after the snapshots"]);
+    });
+}
+
+#[test]
+fn snapshots_that_are_behind_their_marks_wait_while_their_servers_are_paused() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let (client, servers) = (scene.client("owner").await, &scene.cluster.log_servers);
+        let log = scene.own(&client, 1).await;
+        snapshot_disks(&scene);
+        append(&log, "after the snapshots").await;
+        world.sleep(3 * SECOND).await;
+        servers.iter().for_each(|server| server.node.pause());
+        start_namesakes(&scene, |_, new| new.clone());
+        world.sleep(10 * SECOND).await;
+        assert_eq!(world.count("log_server_waited_for_its_disk"), 3);
+        servers.iter().for_each(|server| server.node.resume());
+        world.sleep(10 * SECOND).await;
+        assert_eq!(world.count("log_server_lineage_broken"), 0);
+        assert_eq!(contents(&scene.own(&client, 2).await).await, ["after the snapshots"]);
+    });
+}

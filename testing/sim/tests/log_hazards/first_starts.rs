@@ -1,4 +1,4 @@
-//! Log servers that `anabranch init` did not name wait for the marks of others. The registry is sound throughout.
+//! Log servers come that `anabranch init` did not name. The registry is sound throughout.
 
 use anabranch_ledger::{Log, LogSettings};
 use anabranch_world::World;
@@ -60,7 +60,7 @@ fn servers_that_first_start_at_nearly_the_same_time_all_join() {
 
 /// Two of three servers stop after the log has begun, as if they had been renamed.
 #[test]
-fn a_new_server_waits_for_two_absent_ones_until_one_returns_or_both_are_declared_lost() {
+fn new_servers_replace_two_absent_ones_once_each_has_returned_or_is_declared_lost() {
     for (copies, one_returns) in [(3, false), (3, true), (5, false), (5, true)] {
         World::run(0, async |world| {
             let scene = Scene::start(&world, 3).await;
@@ -68,10 +68,14 @@ fn a_new_server_waits_for_two_absent_ones_until_one_returns_or_both_are_declared
             let absent = [scene.server(1), scene.server(2)];
             absent.iter().for_each(|server| server.crash());
             ["log-3", "log-4"].iter().for_each(|name| drop(scene.add_server(name, name)));
-            world.sleep(30 * SECOND).await;
-            assert_eq!(scene.joined().await.len(), 3);
+            let mut appended = std::pin::pin!(append(&log, "meanwhile"));
+            assert!(world.env().timeout(30 * SECOND, &mut appended).await.is_none());
             if one_returns {
+                // It may have made a majority with the other, and have returned with an old disk.
                 absent[0].start();
+                world.sleep(10 * SECOND).await;
+                assert!(scene.cluster.keeper_set().await.is_first());
+                scene.cluster.declare_lost(absent[1]).await.unwrap();
             } else {
                 for server in absent {
                     scene.cluster.declare_lost(server).await.unwrap();

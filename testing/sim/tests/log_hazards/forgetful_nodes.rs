@@ -1,6 +1,4 @@
-//! The registry goes back, and one of the two log servers that could show it has lost its disk too.
-
-use std::sync::Arc;
+//! The registry goes back, and one of the few log servers that could show it has lost its disk too.
 
 use anabranch_ledger::Log;
 use anabranch_sim::{Chance, Process};
@@ -25,31 +23,39 @@ struct Story {
     others_keep_running: bool,
 }
 
-/// The log goes on with two servers alone, of which the one that remembers is no member of the registry's last ledger.
+/// The log goes on with a bare majority of the keepers. Those that remember are no members of the registry's last ledger.
 async fn forget(world: &World, Story { servers, disk, others_keep_running }: Story) {
     let (scene, mut rng) = (Scene::start(world, servers).await, world.rng_for("roles"));
     let (cluster, registry) = (&scene.cluster, scene.cluster.processes().remove(0));
+    let mut majority = cluster.keepers().await;
+    rng.shuffle(&mut majority);
+    majority.truncate(majority.len() / 2 + 1);
+    let (forgetful, mindful) = majority.split_first().unwrap();
     let mut others = cluster.log_servers.clone();
-    rng.shuffle(&mut others);
-    let [keeper, forgetful]: [Arc<Process>; 2] = [(); 2].map(|()| others.pop().unwrap());
+    others.retain(|it| majority.iter().all(|keeper| keeper.node != it.node));
 
-    keeper.crash();
-    let log = scene.own(&scene.client("owner").await, 1).await;
+    world.cut(&mindful[0].node, &world.node("owner"));
+    let owner = scene.client("owner").await;
+    owner.avoid(mindful.iter().map(|it| it.name()).collect());
+    let log = scene.own(&owner, 1).await;
     append(&log, "first").await;
     world.sleep(3 * SECOND + rng.span(3 * SECOND)).await;
     let (backup, old_disk) = (cluster.registry_store.copy(), forgetful.node.disk().copy());
+    world.heal();
     for server in &others {
+        let rest = ["registry", "owner"].map(|it| world.node(it)).into_iter();
         match others_keep_running {
-            true => ["registry", "owner"].iter().for_each(|it| world.cut(&server.node, &world.node(it))),
+            true => rest
+                .chain(majority.iter().map(|it| it.node.clone()))
+                .for_each(|it| world.cut(&server.node, &it)),
             false => server.crash(),
         }
     }
-    keeper.start();
     append(&log, "second").await;
     world.sleep(3 * SECOND + rng.span(3 * SECOND)).await;
     drop(log);
 
-    [&registry, &keeper, &forgetful].iter().for_each(|it| it.lose_power());
+    majority.iter().chain([&registry]).for_each(|it| it.lose_power());
     let newest = cluster.registry_store.copy();
     world.env().count("fault_registry_restored");
     cluster.registry_store.restore(&backup);
@@ -59,7 +65,7 @@ async fn forget(world: &World, Story { servers, disk, others_keep_running }: Sto
         Disk::Empty => forgetful.node.disk().wipe(),
     }
     world.heal();
-    let mut returning = Vec::from_iter(others.iter().chain([&registry, &forgetful]));
+    let mut returning = Vec::from_iter(others.iter().chain([&registry, forgetful]));
     rng.shuffle(&mut returning);
     for process in returning {
         process.start();
@@ -68,7 +74,8 @@ async fn forget(world: &World, Story { servers, disk, others_keep_running }: Sto
     match scene.take_over(&scene.client("successor").await, 2, 20 * SECOND).await {
         Ok(log) => panic!("it went on with {:?}", contents(&log).await),
         Err(why) => {
-            assert!(why.contains("may have gone on with") && why.contains(keeper.name().as_str()), "{why}")
+            let is_named = mindful.iter().all(|it| why.contains(it.name().as_str()));
+            assert!(why.contains("may have gone on with") && is_named, "{why}")
         }
     }
 
@@ -109,25 +116,28 @@ fn nothing_is_lost_in_storms_that_take_a_disk_and_the_registrys_last_writes() {
     }
 }
 
-/// The registry goes back to a time when the keeper was declared lost, and had yet to return.
+/// The registry goes back to a time when a keeper was declared lost, and had yet to return.
 fn forget_a_return(disk: Disk) {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 3).await;
         let (cluster, registry) = (&scene.cluster, scene.cluster.processes().remove(0));
-        let [keeper, forgetful, other] = [0, 1, 2].map(|it| &cluster.log_servers[it]);
-        keeper.crash();
+        let [declared, forgetful, other] = [0, 1, 2].map(|it| &cluster.log_servers[it]);
+        world.cut(&declared.node, &world.node("owner"));
         let log = scene.own(&scene.client("owner").await, 1).await;
         append(&log, "first").await;
-        cluster.declare_lost(keeper).await.unwrap();
+        world.sleep(3 * SECOND).await;
+        declared.node.pause();
+        other.crash();
+        world.heal();
+        cluster.declare_lost(declared).await.unwrap();
         world.sleep(3 * SECOND).await;
         let (backup, old_disk) = (cluster.registry_store.copy(), forgetful.node.disk().copy());
-        other.crash();
-        keeper.start();
+        declared.node.resume();
         append(&log, "second").await;
         world.sleep(3 * SECOND).await;
         drop(log);
 
-        [&registry, keeper, forgetful].iter().for_each(|it| it.lose_power());
+        [&registry, declared, forgetful].iter().for_each(|it| it.lose_power());
         world.env().count("fault_registry_restored");
         cluster.registry_store.restore(&backup);
         match disk {
@@ -135,16 +145,8 @@ fn forget_a_return(disk: Disk) {
             _ => forgetful.node.disk().wipe(),
         }
         [&registry, forgetful, other].iter().for_each(|it| it.start());
-        let why = require_wait(&scene).await;
-        assert!(why.contains(keeper.name().as_str()), "{why}");
+        scene.require_wait_for_keepers(&scene.client("successor").await, 2, &[declared]).await;
     });
-}
-
-async fn require_wait(scene: &Scene) -> String {
-    match scene.take_over(&scene.client("successor").await, 2, 20 * SECOND).await {
-        Ok(log) => panic!("it went on with {:?}", contents(&log).await),
-        Err(why) => why,
-    }
 }
 
 #[test]
@@ -158,17 +160,15 @@ fn a_declaration_that_has_lapsed_does_not_come_back_beside_an_old_disk() {
 }
 
 #[test]
-fn a_declaration_counts_again_once_it_is_repeated_after_a_power_cut() {
+fn a_declaration_still_counts_after_a_power_cut() {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 3).await;
         let (cluster, lost) = (&scene.cluster, scene.server(0));
         lost.lose_for_good();
         append(&scene.own(&scene.client("owner").await, 1).await, "first").await;
         cluster.declare_lost(lost).await.unwrap();
+        world.sleep(3 * SECOND).await;
         cluster.processes().iter().for_each(restart);
-        let why = require_wait(&scene).await;
-        assert!(why.contains("log-0 has not answered") && why.contains("must be repeated"), "{why}");
-        cluster.declare_lost(lost).await.unwrap();
         assert_eq!(contents(&scene.own(&scene.client("last").await, 3).await).await, ["first"]);
     });
 }
@@ -246,21 +246,20 @@ fn a_new_server_does_not_join_by_the_word_of_one_disk() {
 }
 
 #[test]
-fn two_witnesses_on_one_machine_count_as_one() {
+fn two_servers_on_one_machine_are_not_both_keepers() {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 2).await;
         scene.add_server("log-2", "log-0");
         scene.await_joined(3).await;
         scene.server(1).crash();
         scene.add_server("log-3", "log-3");
-        world.sleep(10 * SECOND).await;
-        assert_eq!(scene.joined().await.len(), 3);
+        let owner = scene.client("owner").await;
+        scene.require_wait_for_keepers(&owner, 1, &[scene.server(1)]).await;
         scene.server(1).start();
-        scene.await_joined(4).await;
+        append(&scene.own(&owner, 2).await, "entry").await;
     });
 }
 
-/// There is no witness, since the registry has restarted.
 #[test]
 fn a_takeover_does_without_one_server_if_no_other_has_restarted() {
     for lost in 0..5 {

@@ -43,6 +43,7 @@ fn restore_after_forgetting(is_secure: bool) {
         let (whole, latest) = (event_bytes(&rig, KEYS).await, rig.segments().await);
 
         deployment.controllers.iter().for_each(|it| it.crash());
+        rig.deployment.cluster.make_keepers_forget().await;
         let newest = record().await;
         let set_back = LogRecord { owner: newest.value.owner, ..backup };
         registry.swap(&LogId::Controller, Some(newest.revision), &set_back).await.unwrap();

@@ -84,12 +84,13 @@ fn an_owner_that_has_slept_through_a_takeover_does_not_say_that_its_ledger_is_st
 }
 
 /// The owner and three idle servers are cut off from the rest, where another owner takes over. That side is then lost.
+/// It has most of the keepers, or it could not have gone on.
 #[test]
 fn an_owner_that_was_cut_off_through_a_takeover_does_not_roll_on_a_stale_registry() {
     for finds_servers_early in [true, false] {
         World::run(0, async |world| {
             let scene = Scene::start(&world, 6).await;
-            let log = scene.own(&scene.client("owner").await, 1).await;
+            let log = scene.own(&scene.client_with("owner", "log-3", LogSettings::default()).await, 1).await;
             let owner = scene.cluster.processes().pop().unwrap();
             append(&log, "before the backup").await;
             let rival = scene.client("rival").await;
@@ -153,9 +154,9 @@ fn a_takeover_that_was_overtaken_does_not_end_on_a_stale_registry() {
     }
 }
 
-/// The registry is sound. If it restarts while the members are away, the owner cannot tell that from the case above.
+/// The registry is sound, and most keepers are among the other servers.
 #[test]
-fn a_roll_from_dead_members_waits_only_if_the_registry_has_restarted_since_they_last_answered() {
+fn a_log_rolls_from_dead_members_whenever_the_registry_has_restarted() {
     for (restarts_after, declares) in [(false, false), (true, false), (true, true)] {
         World::run(0, async |world| {
             let scene = Scene::start(&world, 6).await;
@@ -172,7 +173,7 @@ fn a_roll_from_dead_members_waits_only_if_the_registry_has_restarted_since_they_
             registry.start();
             let is_acknowledged =
                 async || world.env().timeout(10 * SECOND, append(&log, "entry")).await.is_some();
-            assert_eq!(is_acknowledged().await, !restarts_after);
+            assert!(is_acknowledged().await);
             for server in &members {
                 match declares {
                     true => drop(scene.cluster.declare_lost(server).await.unwrap()),
@@ -315,13 +316,13 @@ impl StateMachine for Count {
     }
 }
 
-/// The ledger's three servers are cut off, and keep running. The log goes on with the other two, and is truncated there.
+/// The ledger's three servers are cut off, and keep running. The log goes on with the other three, and is truncated there.
 /// Those start last, in a cluster that is read-only.
 #[test]
 fn a_log_that_had_three_copies_does_not_go_back_in_a_read_only_cluster_with_five() {
     for successor in [LogSettings::default(), five_copies()] {
         World::run(0, async |world| {
-            let scene = Scene::start(&world, 5).await;
+            let scene = Scene::start(&world, 6).await;
             let settings = LogSettings { replay_bytes: 4 << 10, ..LogSettings::default() };
             let log = scene.own(&scene.client_with("owner", "owner", settings).await, 1).await;
             let mut machine = Replicated::<Count>::recover(log, &drop).await.unwrap();

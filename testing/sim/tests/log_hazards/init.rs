@@ -112,18 +112,20 @@ fn init_refuses_while_a_log_server_belongs_to_a_cluster_and_that_goes_on_once_it
     });
 }
 
-/// Otherwise a log could go on with new servers, and no server that a backup names would refuse that backup.
+/// Otherwise a log could go on with new servers, and no keeper that a backup names would know of it.
 #[test]
-fn a_new_server_waits_for_two_that_init_named_though_they_have_never_registered() {
+fn new_servers_wait_for_the_keepers_that_init_chose_though_those_have_never_registered() {
     World::run(0, async |world| {
         let scene = Scene::start_without_init(&world, 3).await;
         scene.cluster.init().await;
         scene.cluster.log_servers.iter().for_each(|it| it.crash());
-        scene.add_server("log-3", "log-3");
-        world.sleep(30 * SECOND).await;
-        assert_eq!(scene.joined().await, [""; 0]);
+        ["log-3", "log-4"].iter().for_each(|name| drop(scene.add_server(name, name)));
+        let owner = scene.client("owner").await;
+        scene.require_wait_for_keepers(&owner, 1, &Vec::from_iter(&scene.cluster.log_servers)).await;
         scene.cluster.log_servers[..2].iter().for_each(|it| it.start());
-        scene.await_joined(3).await;
+        scene.await_joined(4).await;
+        scene.cluster.declare_lost(scene.server(2)).await.unwrap();
+        append(&scene.own(&owner, 2).await, "entry").await;
     });
 }
 
@@ -169,6 +171,7 @@ fn a_container_that_has_begun_does_not_begin_again() {
         let servers = rig.deployment.cluster.log_servers.iter();
         let members =
             Vec::from_iter(servers.filter(|it| record.value.servers().any(|name| *name == it.name())));
+        rig.deployment.cluster.make_keepers_forget().await;
         members.iter().for_each(|it| it.crash());
         let backend = Location::Embedded(world.node("registry").address(7400)).backend(&world.env());
         backend.swap(&format!("{}{log}", LogRecord::FOLDER), Some(record.revision), None).await.unwrap();
@@ -176,7 +179,7 @@ fn a_container_that_has_begun_does_not_begin_again() {
         host.start();
         world.sleep(60 * SECOND).await;
         assert_eq!(world.count("logs_out_of_step"), 1);
-        assert_eq!(registry.get_patiently::<LogRecord>(&log).await.unwrap(), None);
+        assert_eq!(registry.get_patiently::<LogRecord>(&log).await.unwrap().unwrap().value.ledgers, []);
         members.iter().for_each(|it| it.start());
         world.sleep(60 * SECOND).await;
         assert_eq!(length().await, None);

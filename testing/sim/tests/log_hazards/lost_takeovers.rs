@@ -49,6 +49,7 @@ fn is_commit_acknowledged(first_leader: FirstLeader, goes_back: bool) -> bool {
         let claim =
             if first_leader == FirstLeader::HasTheLostEpoch { &old } else { &newest.value }.owner.clone();
         if goes_back {
+            deployment.cluster.make_keepers_forget().await;
             registry.put(&LogId::Controller, &LogRecord { owner: claim, ..old }).await.unwrap();
         }
         for host in deployment.hosts() {

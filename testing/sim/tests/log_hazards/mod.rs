@@ -4,6 +4,7 @@
 
 mod belief;
 mod continuity;
+mod diverged_registry;
 mod election;
 mod empty_folders;
 mod finalising;
@@ -13,6 +14,7 @@ mod forgotten_since_backup;
 mod hidden_restores;
 mod holes;
 mod init;
+mod keepers;
 mod lost_disks;
 mod lost_takeovers;
 mod old_damage;

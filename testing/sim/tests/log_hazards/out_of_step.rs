@@ -57,6 +57,7 @@ fn set_back_in(tuning: Tuning, seed: u64, is_controllers: bool) {
         world.sleep(5 * SECOND).await;
 
         owners.iter().for_each(|process| process.crash());
+        rig.deployment.cluster.make_keepers_forget().await;
         let newest = record().await;
         let set_back = LogRecord { owner: newest.value.owner, ..old };
         registry.swap(&log, Some(newest.revision), &set_back).await.unwrap();
@@ -133,6 +134,7 @@ fn late_commits(seed: u64, unmerged_bytes: u64) -> u32 {
         };
         let set_back = async {
             world.sleep(SECOND).await;
+            rig.deployment.cluster.make_keepers_forget().await;
             let newest = record().await;
             let set_back = LogRecord { owner: newest.value.owner, ..old };
             registry.swap(&log, Some(newest.revision), &set_back).await.unwrap();
@@ -193,6 +195,7 @@ fn commits_for_a_sound_container_are_salvaged_though_another_has_lost_orders() {
             for transaction in &mut transactions {
                 rig.deployment.finish("a commit", transaction.commit()).await;
             }
+            rig.deployment.cluster.make_keepers_forget().await;
             let newest = record().await;
             let set_back = LogRecord { owner: newest.value.owner, ..old };
             registry.swap(&log, Some(newest.revision), &set_back).await.unwrap();

@@ -7,7 +7,7 @@ use anabranch_registry::Location;
 use anabranch_registry::embedded::{MemoryStore, Store};
 use anabranch_world::World;
 
-use crate::log_hazards::scene::{Scene, append, contents};
+use crate::log_hazards::scene::{Scene, append, contents, restart};
 use crate::log_hazards::unwitnessed::{members_and_others, restore};
 use crate::rig::SECOND;
 
@@ -148,4 +148,32 @@ fn a_takeover_needs_no_operator_after_a_pause_of_the_registry_in_which_two_log_s
             assert_eq!(contents(&scene.take_over(&successor, 2, 2 * SECOND).await.unwrap()).await, ["entry"]);
         });
     }
+}
+
+/// Each start makes a mark, so the stale registry comes to have more than the newest.
+#[test]
+fn servers_that_have_started_again_and_again_on_a_stale_registry_accept_the_newest() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 6).await;
+        let log = scene.own(&scene.client("owner").await, 1).await;
+        append(&log, "before the backup").await;
+        world.sleep(3 * SECOND).await;
+        let (backup, (members, _)) = (scene.cluster.registry_store.copy(), members_and_others(&scene).await);
+        members.iter().for_each(|server| server.crash());
+        append(&log, "since the backup").await;
+        world.sleep(3 * SECOND).await;
+        drop(log);
+        scene.cluster.processes().iter().for_each(|process| process.crash());
+        let newest = scene.cluster.registry_store.copy();
+        restore(&scene, &backup, &[]);
+        for _ in 0..10 {
+            members.iter().for_each(|server| restart(server));
+            world.sleep(3 * SECOND).await;
+        }
+        restore(&scene, &newest, &[]);
+        scene.cluster.log_servers.iter().for_each(|server| server.start());
+        let successor = scene.client("successor").await;
+        assert_eq!(contents(&scene.own(&successor, 2).await).await.len(), 2);
+        assert_eq!(world.count("log_server_found_registry_stale"), 0);
+    });
 }

@@ -123,10 +123,14 @@ impl Scene {
         }
     }
 
-    /// A new server with only one witness must wait until the `absent` one is declared lost.
+    /// A new server cannot take the place of one keeper of two, until that `absent` one is declared lost.
     pub async fn admit_without(&self, absent: &Process) {
         self.world.sleep(3 * SECOND).await;
-        assert_eq!(self.joined().await.len(), 2, "a server has joined with one witness");
+        let keepers = self.cluster.keeper_set().await.members;
+        assert!(
+            keepers.len() == 2 && keepers.contains_key(&absent.name()),
+            "one of two has chosen {keepers:?}"
+        );
         self.cluster.declare_lost(absent).await.unwrap();
     }
 
@@ -158,6 +162,16 @@ impl Scene {
             Some(taken) => taken.map_err(|stopped| stopped.to_string()),
             None => Err(format!("after {within:?} it waits for {}", awaited.lock())),
         }
+    }
+
+    /// A takeover must wait for the keepers, and name all of those that are `away`.
+    pub async fn require_wait_for_keepers(&self, client: &LogClient, epoch: u64, away: &[&Arc<Process>]) {
+        let why =
+            self.take_over(client, epoch, 20 * SECOND).await.err().expect("it went on without most keepers");
+        let keepers = self.cluster.keeper_set().await.members;
+        let mut awaited = away.iter().map(|it| it.name()).filter(|it| keepers.contains_key(it));
+        assert!(why.contains("keepers") && why.contains("node declare-lost"), "{why}");
+        assert!(awaited.all(|it| why.contains(it.as_str())), "{why}");
     }
 
     pub async fn own(&self, client: &LogClient, epoch: u64) -> Log {

@@ -98,7 +98,11 @@ fn restore_after_truncations_with(seed: u64, has_takeovers: bool, laggards: usiz
                 backup = Some(cluster.registry_store.copy());
                 old_disk =
                     (twist == Twist::OldDisk).then(|| cluster.log_servers[laggards].node.disk().copy());
-                cluster.log_servers[..laggards].iter().for_each(|server| server.crash());
+                // Together they could be most keepers.
+                for server in &cluster.log_servers[..laggards] {
+                    server.crash();
+                    world.sleep(SECOND / 4).await;
+                }
             } else if has_takeovers && round % 4 == 0 {
                 let victim = rng.pick(&processes);
                 victim.crash();
@@ -112,6 +116,7 @@ fn restore_after_truncations_with(seed: u64, has_takeovers: bool, laggards: usiz
         let whole = event_bytes(&rig, (2 * ROUNDS + 1) * KEYS).await;
 
         processes.iter().chain([&registry]).for_each(|process| process.crash());
+        world.env().count("fault_registry_restored");
         cluster.registry_store.restore(&backup.unwrap());
         registry.start();
         let victim = &cluster.log_servers[laggards];

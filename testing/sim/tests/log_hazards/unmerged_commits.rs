@@ -61,6 +61,7 @@ fn a_container_that_has_lost_a_merge_is_said_to_be_lacking() {
         rig.commit(&mut rig.begin_filled(AGES, KEYS).await).await.unwrap();
         world.sleep(5 * SECOND).await;
         let set_back = async {
+            rig.deployment.cluster.make_keepers_forget().await;
             let newest = record().await;
             let set_back = LogRecord { owner: newest.value.owner, ..old };
             registry.swap(&log, Some(newest.revision), &set_back).await.unwrap();

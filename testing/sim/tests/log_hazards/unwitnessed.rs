@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use anabranch_ledger::LogSettings;
-use anabranch_model::{LogId, Result, TxnId};
+use anabranch_ledger::{LogSettings, Parts};
+use anabranch_model::{LogId, Lsn, Result, TxnId};
 use anabranch_registry::Location;
 use anabranch_registry::embedded::MemoryStore;
 use anabranch_registry::records::{LogRecord, LogServerRecord};
@@ -136,9 +136,9 @@ fn new_log_servers_join_a_cluster_without_a_quorum_once_the_missing_ones_are_dec
 }
 
 /// An operator has opted out of the wait, so the log is written to on the stale registry. Its two versions then use the
-/// same numbers for different things, and nothing may go on from the first.
+/// same numbers for different things, and must never be mixed. The keepers know only of the first.
 #[test]
-fn a_log_that_has_gone_back_and_been_written_to_is_not_taken_over_from_its_first_version() {
+fn a_log_that_has_gone_back_and_been_written_to_is_not_mixed_with_its_first_version() {
     World::run(0, async |world| {
         let scene = Scene::start(&world, 6).await;
         let (cluster, log) = (&scene.cluster, scene.own(&scene.client("owner").await, 1).await);
@@ -171,26 +171,24 @@ fn a_log_that_has_gone_back_and_been_written_to_is_not_taken_over_from_its_first
 
         swap_registry(log, &first_version);
         cluster.log_servers.iter().for_each(|server| server.start());
-        let why = scene.take_over(&scene.client("successor").await, 3, 60 * SECOND).await.err().unwrap();
-        assert!(why.contains("may have gone on with"), "{why}");
+        let log = scene.own(&scene.client("successor").await, 3).await;
+        let last = log.reader().read(Lsn(1)..log.acknowledged(), Parts::Whole).await.unwrap();
+        assert_eq!(Vec::from_iter(last.into_iter().map(|it| it.body)), ["in the first version"]);
         assert!(world.count("log_server_found_registry_stale") > 0);
     });
 }
 
-/// The servers that are not the ledger's stay away, after an outage of the registry. If the owner outlasts that, it
-/// tells the members that their ledger is still open.
+/// The servers that are not the ledger's stay away, after an outage of the registry that the owner may or may not outlast.
 #[test]
-fn a_takeover_waits_for_other_servers_only_if_the_owner_was_lost_in_an_outage_of_the_registry() {
-    for outlasts in [true, false] {
+fn a_takeover_after_an_outage_of_the_registry_waits_for_other_servers_only_if_they_are_most_keepers() {
+    for (outlasts, machine) in [true, false].into_iter().flat_map(|it| [(it, "log-3"), (it, "owner")]) {
         World::run(0, async |world| {
             let scene = Scene::start(&world, 6).await;
-            let mut log = Some(scene.own(&scene.client("owner").await, 1).await);
+            let mut log =
+                Some(scene.own(&scene.client_with("owner", machine, LogSettings::default()).await, 1).await);
             append(log.as_ref().unwrap(), "before").await;
-            let registry = Location::Embedded(world.node("registry").address(7400)).connect(&world.env());
-            let record = registry.get_patiently::<LogRecord>(&LOG).await.unwrap().unwrap().value;
-            let members = Vec::from_iter(record.ledgers.last().unwrap().servers().cloned());
-            let others = scene.cluster.log_servers.iter().filter(|it| !members.contains(&it.name()));
-            others.clone().for_each(|server| server.crash());
+            let (_, others) = members_and_others(&scene).await;
+            others.iter().for_each(|server| server.crash());
             scene.cluster.processes()[0].crash();
             log.take_if(|_| !outlasts);
             world.sleep(20 * SECOND).await;
@@ -200,11 +198,18 @@ fn a_takeover_waits_for_other_servers_only_if_the_owner_was_lost_in_an_outage_of
             world.sleep(60 * SECOND).await;
 
             let successor = scene.client("successor").await;
-            assert_eq!(scene.take_over(&successor, 2, 10 * SECOND).await.is_ok(), outlasts);
-            others.clone().take(2).for_each(|server| server.start());
-            // One of those may have made a quorum with the third, and have returned with an old disk.
-            assert!(scene.take_over(&successor, 3, 60 * SECOND).await.is_err());
-            others.for_each(|server| server.start());
+            if machine == "log-3" {
+                assert_eq!(
+                    contents(&scene.take_over(&successor, 2, 10 * SECOND).await.unwrap()).await.len(),
+                    1
+                );
+            } else {
+                scene.require_wait_for_keepers(&successor, 2, &others).await;
+                others[..2].iter().for_each(|server| server.start());
+                // Those may have made a majority with the third, and have returned with old disks.
+                scene.require_wait_for_keepers(&successor, 3, &others[2..]).await;
+            }
+            others.iter().for_each(|server| server.start());
             assert_eq!(contents(&scene.own(&successor, 4).await).await.len(), 1);
         });
     }
@@ -304,6 +309,7 @@ fn commit_before_the_first_answer_in(
         world.sleep(5 * SECOND).await;
 
         controllers.iter().for_each(|controller| controller.crash());
+        rig.deployment.cluster.make_keepers_forget().await;
         let newest = record().await;
         let set_back = LogRecord { owner: newest.value.owner, ..old };
         if goes_back {
@@ -669,8 +675,7 @@ fn an_entry_of_a_lost_roll_is_kept_on_a_quorum_though_members_know_the_earlier_l
         world.heal();
 
         let successor = scene.client("successor").await;
-        let why = scene.take_over(&successor, 2, 20 * SECOND).await.err().expect("no server keeps a copy");
-        assert!(why.contains("took copies"), "{why}");
+        assert_eq!(contents(&scene.own(&successor, 2).await).await.len(), 2);
         servers.iter().for_each(|server| server.crash());
         servers.iter().for_each(|server| server.start());
         assert_eq!(contents(&scene.own(&successor, 3).await).await.len(), 2);

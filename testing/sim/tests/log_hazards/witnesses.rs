@@ -1,21 +1,12 @@
-//! What shows a takeover that the registry has not gone back, and what keeps a new server from hiding that it has.
+//! Servers that were away, and new ones, cannot pass for those that know whether the registry has gone back.
 
-use std::sync::Arc;
-
-use anabranch_ledger::{IfMissing, Log};
-use anabranch_model::{ContainerId, LogId, OwnerEpoch, Result};
-use anabranch_registry::records::{LogRecord, LogServerRecord, Salvage};
-use anabranch_registry::{
-    Backend, Incarnation, Listing, Location, Marks, Registry, Revision, Swap, Versioned,
-};
-use anabranch_sim::Process;
+use anabranch_ledger::{IfMissing, Log, LogSettings};
+use anabranch_model::{ContainerId, LogId, OwnerEpoch};
+use anabranch_registry::Location;
+use anabranch_registry::records::{JournalMark, LogServerRecord, Salvage};
 use anabranch_world::{Impairment, World};
-use async_trait::async_trait;
-use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::BoxStream;
 
-use crate::log_hazards::scene::{LOG, Scene, append, contents, restart, with_early_backups};
+use crate::log_hazards::scene::{Scene, append, contents, restart, with_early_backups};
 use crate::log_hazards::unwitnessed::{members_and_others, require_no_silent_loss, restore};
 use crate::rig::SECOND;
 
@@ -23,73 +14,36 @@ fn location(world: &World) -> Location {
     Location::Embedded(world.node("registry").address(7400))
 }
 
-/// As with etcd, each process has names of its own for the registry's incarnations.
-struct OwnIncarnations(Arc<dyn Backend>, u64);
-
-#[async_trait]
-impl Backend for OwnIncarnations {
-    async fn get(&self, key: &str) -> Result<Option<Versioned<Bytes>>> {
-        self.0.get(key).await
-    }
-
-    async fn list(&self, prefix: &str) -> Result<Listing<Bytes>> {
-        self.0.list(prefix).await
-    }
-
-    async fn swap(&self, key: &str, expected: Option<Revision>, value: Option<Bytes>) -> Result<Swap<Bytes>> {
-        self.0.swap(key, expected, value).await
-    }
-
-    async fn watch(&self, prefix: &str, since: Revision) -> Result<()> {
-        self.0.watch(prefix, since).await
-    }
-
-    fn incarnations(&self) -> BoxStream<'_, Incarnation> {
-        self.0.incarnations().map(|it| Incarnation(it.0 ^ self.1)).boxed()
-    }
-}
-
-fn add_server_with_own_incarnations(scene: &Scene, name: &str) -> Arc<Process> {
-    let (node, location) = (scene.world.node(name), location(&scene.world));
-    let (own_name, machine) = (name.parse().unwrap(), name.parse().unwrap());
-    let settings = anabranch_log_server::Settings::new(own_name, machine, node.address(7400), 64 << 20);
-    scene.cluster.add(name, move |env, _| {
-        let (disk, settings) = (Arc::new(node.disk()), settings.clone());
-        let registry = Registry::new(&env, Arc::new(OwnIncarnations(location.backend(&env), env.random())));
-        async move {
-            let listener = env.listen(&settings.address).await.unwrap();
-            panic!("{}", anabranch_log_server::run(&env, disk, registry, listener, settings).await);
-        }
-    })
-}
-
-/// The registry is sound, and the three servers that are not the ledger's are down.
+/// The registry is sound, and the three servers that are not the ledger's are down. They are most keepers, or a few.
 #[test]
-fn members_are_witnesses_by_their_own_connections_unless_the_registry_restarts_after_the_owners_last_word() {
-    for (restarts_before, restarts_after) in [(false, false), (true, false), (false, true)] {
+fn restarts_of_the_registry_make_no_difference_to_whether_a_takeover_needs_the_other_servers() {
+    let restarts = [(false, false), (true, false), (false, true)];
+    for ((restarts_before, restarts_after), machine) in
+        restarts.into_iter().flat_map(|it| [(it, "log-3"), (it, "owner")])
+    {
         World::run(0, async |world| {
-            let scene = Scene::start_without_init(&world, 0).await;
-            let servers =
-                [0, 1, 2, 3, 4, 5].map(|it| add_server_with_own_incarnations(&scene, &format!("log-{it}")));
-            scene.init().await;
+            let scene = Scene::start(&world, 6).await;
             let restart_if = async |restarts| {
                 if restarts {
                     restart(&scene.cluster.processes()[0]);
                 }
                 world.sleep(5 * SECOND).await;
             };
-            world.sleep(5 * SECOND).await;
-            let log = scene.own(&scene.client("owner").await, 1).await;
+            let log = scene.own(&scene.client_with("owner", machine, LogSettings::default()).await, 1).await;
             append(&log, "entry").await;
-            let registry = location(&world).connect(&world.env());
-            let record = registry.get_patiently::<LogRecord>(&LOG).await;
-            let members = Vec::from_iter(record.unwrap().unwrap().value.servers().cloned());
-            servers.iter().filter(|it| !members.contains(&it.name())).for_each(|it| it.crash());
+            let (_, others) = members_and_others(&scene).await;
+            others.iter().for_each(|it| it.crash());
             restart_if(restarts_before).await;
             drop(log);
             restart_if(restarts_after).await;
-            let taken = scene.take_over(&scene.client("successor").await, 2, 5 * SECOND).await;
-            assert_eq!(taken.is_ok(), !restarts_after, "{:?}", taken.err());
+            let successor = scene.client("successor").await;
+            if machine == "owner" {
+                scene.require_wait_for_keepers(&successor, 2, &others).await;
+                for server in others {
+                    scene.cluster.declare_lost(server).await.unwrap();
+                }
+            }
+            assert_eq!(contents(&scene.take_over(&successor, 3, 5 * SECOND).await.unwrap()).await, ["entry"]);
         });
     }
 }
@@ -105,7 +59,9 @@ fn members_whose_clocks_stood_still_are_no_witnesses_beside_a_server_that_starte
         let (members, others) = members_and_others(&scene).await;
         let successor = scene.client("successor").await;
         let (backup, began) = (scene.cluster.registry_store.copy(), world.elapsed());
-        others[0].crash();
+        let keepers = scene.cluster.keeper_set().await.members;
+        let absent = others.iter().find(|it| !keepers.contains_key(&it.name())).unwrap();
+        absent.crash();
         for server in &members {
             server.node.pause();
             ["owner", "registry"].iter().for_each(|other| world.cut(&server.node, &world.node(other)));
@@ -115,7 +71,7 @@ fn members_whose_clocks_stood_still_are_no_witnesses_beside_a_server_that_starte
         drop(log);
         let successors_process = scene.cluster.processes().pop().unwrap();
         restore(&scene, &backup, &[&members[..], &[&successors_process]].concat());
-        others[0].start();
+        absent.start();
         world.sleep(30 * SECOND).await;
         let span = world.elapsed() - began;
         for server in &members {
@@ -141,8 +97,8 @@ fn a_log_does_not_begin_again_with_new_servers_on_a_registry_that_names_those_th
     });
 }
 
-/// A log begins on two servers. One is cut off from the backup on, and a third joins with the other's mark. After the
-/// restore, a fourth joins with the mark of the one that was cut off.
+/// A log begins on two servers. One is cut off from the backup on, and a third joins. After the restore, a fourth
+/// joins the one that was cut off.
 #[test]
 fn a_takeover_does_not_go_on_from_a_stale_registry_with_one_of_two_members_and_a_new_server() {
     World::run(0, async |world| {
@@ -155,7 +111,8 @@ fn a_takeover_does_not_go_on_from_a_stale_registry_with_one_of_two_members_and_a
             .iter()
             .for_each(|other| world.cut(&absent.node, &world.node(other)));
         scene.add_server("log-2", "log-2");
-        scene.admit_without(absent).await;
+        world.sleep(3 * SECOND).await;
+        scene.cluster.declare_lost(absent).await.unwrap();
         world.env().timeout(30 * SECOND, append(&log, "since the backup")).await.expect("the log goes on");
         world.sleep(10 * SECOND).await;
         append(&log, "after the roll").await;
@@ -168,7 +125,7 @@ fn a_takeover_does_not_go_on_from_a_stale_registry_with_one_of_two_members_and_a
     });
 }
 
-/// The backup is made after the others' marks for a fifth server, and before that registers.
+/// The backup is made just before a fifth server registers. The ledger's members, who are most keepers, then go together.
 #[test]
 fn a_takeover_does_not_go_on_from_a_stale_registry_that_lacks_a_server_which_was_about_to_join() {
     World::run(0, async |world| {
@@ -177,25 +134,30 @@ fn a_takeover_does_not_go_on_from_a_stale_registry_that_lacks_a_server_which_was
         append(&log, "before the backup").await;
         world.sleep(5 * SECOND).await;
         let (registry, node) = (location(&world).connect(&world.env()), world.node("log-4"));
-        let total = async || Marks::read(&registry).await.unwrap().total();
-        let before = total().await;
         world.impair(
             &world.node("registry"),
             &node,
             Impairment { delay: SECOND / 2, ..Impairment::default() },
         );
         let name = scene.add_server("log-4", "log-4").name();
-        while total().await < before + 4 {
+        while registry.get_patiently::<JournalMark>(&name).await.unwrap().is_none() {
             world.sleep(SECOND / 100).await;
         }
-        world.sleep(SECOND / 4).await;
         node.pause();
         world.sleep(SECOND).await;
         assert!(registry.get_patiently::<LogServerRecord>(&name).await.unwrap().is_none());
         let (backup, (members, _)) = (scene.cluster.registry_store.copy(), members_and_others(&scene).await);
         members.iter().for_each(|server| server.crash());
         node.resume();
-        world.env().timeout(30 * SECOND, append(&log, "since the backup")).await.expect("the log goes on");
+        {
+            let mut appended = std::pin::pin!(append(&log, "since the backup"));
+            assert!(
+                world.env().timeout(30 * SECOND, &mut appended).await.is_none(),
+                "it went on without most keepers"
+            );
+            members.iter().for_each(|server| server.start());
+            world.env().timeout(30 * SECOND, appended).await.expect("the log goes on");
+        }
         world.sleep(10 * SECOND).await;
         drop(log);
         restore(&scene, &backup, &[]);
@@ -247,7 +209,6 @@ fn a_log_of_a_read_only_cluster_whose_beginning_is_missing_does_not_begin_again_
         }
         others.iter().for_each(|server| server.start());
         let successor = scene.client("successor").await;
-        let why = scene.take_over(&successor, 2, 30 * SECOND).await.err().expect("it began again");
-        assert!(why.contains("has gone back"), "{why}");
+        assert_eq!(scene.own(&successor, 2).await.acknowledged().0, 2, "it began again");
     });
 }

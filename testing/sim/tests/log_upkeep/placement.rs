@@ -22,7 +22,16 @@ struct Site {
 
 impl Site {
     async fn start(world: World, log_servers: usize, zones: usize) -> Self {
-        let cluster = Cluster::start(&world, Shape { zones, ..shape(log_servers) }).await;
+        Self::with(world, Shape { zones, ..shape(log_servers) }).await
+    }
+
+    /// Its owner goes on without the keepers, so it can change its log's record when it is cut off from most of them.
+    async fn believing(world: World, log_servers: usize, zones: usize) -> Self {
+        Self::with(world, Shape { zones, believe_after: Some(SECOND), ..shape(log_servers) }).await
+    }
+
+    async fn with(world: World, shape: Shape) -> Self {
+        let cluster = Cluster::start(&world, shape).await;
         let ((owner, _), (other, registry)) =
             futures::join!(add_client(&cluster, "owner"), add_client(&cluster, "other"));
         Self { world, cluster, owner, other, registry }
@@ -206,7 +215,7 @@ fn servers_that_are_drained_while_a_roll_to_them_waits_for_the_registry_get_no_c
 #[test]
 fn a_takeover_that_needs_a_drained_server_says_so_and_goes_on_once_that_is_undrained() {
     World::run(0, async |world| {
-        let site = Site::start(world, 5, 1).await;
+        let site = Site::believing(world, 5, 1).await;
         site.drain([3, 4]).await;
         site.world.sleep(SECOND).await;
         site.cut_owner_from("log-1 log-2");
@@ -360,7 +369,7 @@ async fn drain_just_before_a_break(site: &Site) -> (Log, Vec<usize>) {
 fn a_drain_waits_while_the_other_copies_of_a_closed_ledger_are_in_one_zone() {
     for do_drained_answer in [true, false] {
         World::run(0, async |world| {
-            let site = Site::start(world, 9, 3).await;
+            let site = Site::believing(world, 9, 3).await;
             let (log, drained) = drain_just_before_a_break(&site).await;
             for server in drained.iter().map(|it| &site.cluster.log_servers[*it]) {
                 if !do_drained_answer {
@@ -379,7 +388,7 @@ fn a_drain_waits_while_the_other_copies_of_a_closed_ledger_are_in_one_zone() {
 fn two_drains_do_not_count_on_each_others_copies_when_news_of_them_is_late() {
     for seed in 0..5 {
         World::run(seed, async |world| {
-            let site = Site::start(world, 9, 3).await;
+            let site = Site::believing(world, 9, 3).await;
             let (late, _) = add_client(&site.cluster, "late").await;
             site.world.sleep(SECOND).await;
             site.world.cut(&site.world.node("late"), &site.world.node("registry"));
@@ -396,7 +405,7 @@ fn two_drains_do_not_count_on_each_others_copies_when_news_of_them_is_late() {
 #[test]
 fn repair_takes_an_avoided_server_rather_than_leave_all_copies_in_one_zone() {
     World::run(0, async |world| {
-        let site = Site::start(world, 9, 3).await;
+        let site = Site::believing(world, 9, 3).await;
         let (log, drained) = drain_just_before_a_break(&site).await;
         site.owner.avoid(OTHER_ZONES.split(' ').map(|it| it.parse().unwrap()).collect());
         site.mend_owner_with(OTHER_ZONES);

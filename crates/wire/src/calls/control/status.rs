@@ -70,6 +70,16 @@ pub struct LogServerStatus {
     /// `None` if it did not answer.
     pub room: Option<LogSpace>,
     pub scrub: ScrubReport,
+    /// `None` unless it is one of those that keep the logs' records.
+    pub keeper: Option<KeeperStanding>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum KeeperStanding {
+    Counts,
+    /// It does not answer, its disk takes no writes, or it has restarted and has yet to catch up.
+    DoesNotCount,
 }
 
 /// A log, as the registry has it.

@@ -35,9 +35,10 @@ fn an_original_that_has_lost_its_registry_still_keeps_a_copy_from_claiming_its_s
         let rig = original(&world).await;
         world.sleep(20 * SECOND).await;
         let copy = Copy::start_registry(&rig, snapshots(&rig));
+        copy.start_log_servers_and_controller().await;
+        world.sleep(SECOND).await;
         world.node("registry").pause();
         copy.start_host(copy.originals_storage());
-        copy.start_log_servers_and_controller().await;
         world.sleep(30 * SECOND).await;
         copy.claim_storage().await;
         world.sleep(90 * SECOND).await;

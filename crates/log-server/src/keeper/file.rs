@@ -1,0 +1,164 @@
+//! A keeper's contents on disk, in two files that take turns.
+//!
+//! A file begins with the whole contents, and goes on with the logs that have changed. When it is full, or the set changes, the
+//! next *edition* begins in the other file. So a crash tears only what no answer has rested on. Each frame is padded to whole blocks:
+//!
+//! ```text
+//! checksum u32 | body bytes u32 | body
+//! ```
+//!
+//! Damage looks like an old disk, which the protocol allows for, since a keeper that has restarted does not count.
+
+use std::io;
+use std::sync::Arc;
+
+use anabranch_model::formats::KEEPER_FILE;
+use anabranch_model::{Checksum, Result, codec};
+use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Env};
+use anabranch_wire::calls::keepers::KeptLogs;
+use bytes::Buf;
+use serde::{Deserialize, Serialize};
+
+use super::state::{Contents, KeeperState};
+use crate::folder::{disk_failed, read_patiently};
+
+pub const FILE_NAMES: [&str; 2] = ["keeper-a", "keeper-b"];
+const HEADER_BYTES: usize = 8;
+
+/// Each file is given one part in this many of the budget, within these bounds. A log's record takes about 250 bytes.
+const BUDGET_SHARE: u64 = 256;
+const FILE_BYTES: (u64, u64) = (16 << 10, 4 << 20);
+
+#[derive(Serialize, Deserialize)]
+pub struct Frame {
+    edition: u64,
+    part: Part,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Part {
+    Whole(Contents),
+    Logs(KeptLogs),
+}
+
+/// The two files, as a start finds them.
+#[derive(Default)]
+pub struct FoundKeeperFiles {
+    pub contents: Contents,
+    edition: u64,
+    longest_bytes: u64,
+}
+
+impl FoundKeeperFiles {
+    /// Changes nothing on the disk.
+    pub async fn read(env: &Env, disk: &dyn Disk) -> Result<Self> {
+        let mut found = Self::default();
+        for name in FILE_NAMES {
+            let file = match disk.open(name).await {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                opened => opened.map_err(disk_failed)?,
+            };
+            file.settle().await.map_err(disk_failed)?;
+            found.longest_bytes = found.longest_bytes.max(file.bytes());
+            let bytes =
+                read_patiently(env, &*file, name, 0, file.bytes() as usize).await.map_err(disk_failed)?;
+            if let Some((edition, contents)) = replay(&bytes)?.filter(|it| it.0 > found.edition) {
+                (found.edition, found.contents) = (edition, contents);
+            }
+        }
+        Ok(found)
+    }
+
+    /// What each file takes of this budget.
+    pub fn file_bytes(&self, budget_bytes: u64) -> u64 {
+        let share = (budget_bytes / BUDGET_SHARE).clamp(FILE_BYTES.0, FILE_BYTES.1);
+        (1 << share.ilog2()).max(self.longest_bytes)
+    }
+
+    pub fn into_files(self, disk: Arc<dyn Disk>, bytes: u64) -> (KeeperFiles, Contents) {
+        (KeeperFiles { disk, files: Vec::new(), bytes, edition: self.edition, end: None }, self.contents)
+    }
+}
+
+pub struct KeeperFiles {
+    disk: Arc<dyn Disk>,
+    /// Both, from the first write on.
+    files: Vec<Arc<dyn DiskFile>>,
+    /// Of each.
+    bytes: u64,
+    edition: u64,
+    /// Of the edition's frames. A boot begins an edition of its own.
+    end: Option<u64>,
+}
+
+impl KeeperFiles {
+    /// Takes what is unsaved. The result must be [written](Self::write) before this is called again.
+    pub fn next_frame(&mut self, state: &mut KeeperState) -> AlignedBuffer {
+        let (unsaved, contents) = (state.take_unsaved(), state.contents());
+        if let Some(end) = self.end.filter(|_| !unsaved.has_other_changes) {
+            let logs = unsaved.logs.into_iter().map(|log| (log, contents.logs[&log].clone())).collect();
+            let frame = self.encode(Part::Logs(logs));
+            if end + frame.len() as u64 <= self.bytes {
+                return frame;
+            }
+        }
+        (self.edition, self.end) = (self.edition + 1, Some(0));
+        self.encode(Part::Whole(contents.clone()))
+    }
+
+    /// Makes the files, and makes them longer if the contents have outgrown them. It may be tried again if the disk is full.
+    pub async fn make_room(&mut self, frame: &AlignedBuffer) -> io::Result<()> {
+        let needed = frame.len() as u64;
+        if self.files.is_empty() || needed > self.bytes {
+            let bytes = if needed > self.bytes {
+                (needed + needed / 4).next_multiple_of(self.disk.block_bytes() as u64)
+            } else {
+                self.bytes
+            };
+            let [a, b] = FILE_NAMES;
+            self.files = vec![self.disk.allocate(a, bytes).await?, self.disk.allocate(b, bytes).await?];
+            self.bytes = bytes;
+        }
+        Ok(())
+    }
+
+    pub async fn write(&mut self, frame: AlignedBuffer) -> io::Result<()> {
+        let offset = self.end.expect("an edition has begun");
+        self.end = Some(offset + frame.len() as u64);
+        self.files[(self.edition % 2) as usize].write_synced(offset, frame).await.map(drop)
+    }
+
+    fn encode(&self, part: Part) -> AlignedBuffer {
+        let body = codec::encode_versioned(KEEPER_FILE.version, &Frame { edition: self.edition, part });
+        let header = [Checksum::of(&body).0.to_le_bytes(), (body.len() as u32).to_le_bytes()];
+        AlignedBuffer::padded(&[header.as_flattened(), &body].concat(), self.disk.block_bytes())
+    }
+}
+
+/// Gives a file's edition and contents, unless its first frame is blank, torn or damaged.
+fn replay(mut bytes: &[u8]) -> Result<Option<(u64, Contents)>> {
+    let Some(Frame { edition, part: Part::Whole(mut contents) }) = next_frame(&mut bytes)? else {
+        return Ok(None);
+    };
+    while let Some(Frame { part: Part::Logs(logs), .. }) =
+        next_frame(&mut bytes)?.filter(|it| it.edition == edition)
+    {
+        logs.into_iter().for_each(|(log, kept)| contents.logs.entry(log).or_default().merge(kept));
+    }
+    Ok(Some((edition, contents)))
+}
+
+/// The folder may have moved to a disk with other blocks, so a frame is looked for at each multiple of the header's size.
+fn next_frame(bytes: &mut &[u8]) -> Result<Option<Frame>> {
+    while let Some(rest) = bytes.strip_prefix(&[0; HEADER_BYTES]) {
+        *bytes = rest;
+    }
+    let (Ok(checksum), Ok(length)) = (bytes.try_get_u32_le(), bytes.try_get_u32_le()) else {
+        return Ok(None);
+    };
+    let Some(body) = bytes.get(..length as usize).filter(|it| Checksum::of(it).0 == checksum) else {
+        return Ok(None);
+    };
+    *bytes = bytes.get(body.len().next_multiple_of(HEADER_BYTES)..).unwrap_or_default();
+    codec::decode_versioned(KEEPER_FILE, body).map(Some)
+}

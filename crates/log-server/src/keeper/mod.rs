@@ -1,0 +1,106 @@
+//! Keeps each log's record, if this server is one of the *keepers*. Any two majorities of those share one, so no copy of the
+//! registry can make a log go back.
+//!
+//! `state` decides, `file` stores, `upkeep` keeps the set fit, and `change` replaces it.
+
+mod change;
+mod file;
+mod state;
+mod upkeep;
+
+use std::convert::Infallible;
+use std::io;
+
+use anabranch_model::{BootId, NodeName};
+use anabranch_platform::{Backoff, Env};
+use anabranch_wire::calls::keepers::{GetKeeperStatus, KeeperStatus};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+#[cfg(test)]
+pub use self::file::{FILE_NAMES, Frame};
+pub use self::file::{FoundKeeperFiles, KeeperFiles};
+use self::state::Contents;
+pub use self::state::KeeperState;
+pub use self::upkeep::Upkeep;
+use crate::tuning::DISK_CHECK_TIMEOUT;
+
+pub struct Keeper {
+    state: Mutex<KeeperState>,
+    has_unsaved: Notify,
+    /// How many of the state's changes are on the disk.
+    saved: watch::Sender<u64>,
+    /// The server has been given a later set.
+    installed: Notify,
+    /// It has been sealed, or another member has missed one.
+    alerted: Notify,
+}
+
+impl Keeper {
+    pub fn new(name: NodeName, boot: BootId, contents: Contents) -> Self {
+        let state = Mutex::new(KeeperState::new(name, boot, contents));
+        Self {
+            state,
+            has_unsaved: Notify::new(),
+            saved: watch::Sender::new(0),
+            installed: Notify::new(),
+            alerted: Notify::new(),
+        }
+    }
+
+    /// Takes a step at once, and gives its result once all that it has seen is on the disk.
+    pub fn step<T, F: FnOnce(&mut KeeperState) -> T>(&self, step: F) -> impl Future<Output = T> + use<T, F> {
+        let state = &mut *self.state.lock();
+        let number = |state: &KeeperState| state.contents().set.as_ref().map(|it| it.number);
+        let (before, result) = (number(state), step(state));
+        if number(state) != before {
+            self.installed.notify_one();
+        }
+        if state.contents().accepted.is_some() {
+            self.alerted.notify_one();
+        }
+        let (changes, mut saved) = (state.changes(), self.saved.subscribe());
+        if changes > *saved.borrow() {
+            self.has_unsaved.notify_one();
+        }
+        async move {
+            if saved.wait_for(|saved| *saved >= changes).await.is_err() {
+                return std::future::pending().await;
+            }
+            result
+        }
+    }
+
+    pub async fn status(&self, env: &Env, request: GetKeeperStatus) -> Option<KeeperStatus> {
+        match request {
+            GetKeeperStatus::Plain => {}
+            GetKeeperStatus::CheckingDisk => drop(self.step(KeeperState::test_disk)),
+            GetKeeperStatus::GivingUp(set) => self.state.lock().give_up_in(set),
+            GetKeeperStatus::Alerting => self.alerted.notify_one(),
+        }
+        env.timeout(DISK_CHECK_TIMEOUT, self.step(|it| it.status())).await
+    }
+
+    /// Changes that come during one write share the next.
+    pub async fn save_changes(&self, env: &Env, mut files: KeeperFiles) -> io::Result<Infallible> {
+        loop {
+            while self.state.lock().changes() == *self.saved.borrow() {
+                self.has_unsaved.notified().await;
+            }
+            let (changes, frame) = {
+                let state = &mut *self.state.lock();
+                (state.changes(), files.next_frame(state))
+            };
+            // A keeper on a full disk falls silent, and is replaced. Its journal has its room already.
+            let mut backoff = Backoff::default();
+            while let Err(error) = files.make_room(&frame).await {
+                if error.kind() != io::ErrorKind::StorageFull {
+                    return Err(error);
+                }
+                backoff.wait(env).await;
+            }
+            files.write(frame).await?;
+            self.saved.send_replace(changes);
+        }
+    }
+}

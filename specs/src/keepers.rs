@@ -1,0 +1,350 @@
+//! A log's record, kept by most of a set of log servers that changes, beside a registry that cannot be trusted.
+//!
+//! The registry's members may have diverged in any way, so whoever asks it is told of any set that there has been, and
+//! is granted any claim. Owners claim the log, read its record and store the next. Any server may restart, and one with
+//! an old or empty disk. A *change* replaces the set, by a round of Paxos among its members.
+//!
+//! The ledger model shows how a ledger is ended, given that it is the last. This one shows that an owner knows the last.
+
+use stateright::{Model, Property};
+
+use crate::{Set, require};
+
+pub const ONE_HISTORY: &str = "each record that an owner uses follows from every record that was used before";
+pub const ONE_SUCCESSOR: &str = "a set is followed by only one other";
+
+pub const OUTLIVES_A_CHANGE: &str = "an owner reads in one set what another stored in the last";
+pub const OUTLIVES_A_POWER_CUT: &str = "it does so after most keepers have restarted, one with a bad disk";
+
+const MOST_SERVERS: usize = 4;
+
+/// The rules that can be taken out, one at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// An owner goes by the keepers' record, and not by the registry's.
+    KeepersAreAsked,
+    /// A keeper stores nothing for an owner once a later one has claimed the log.
+    ClaimsFence,
+    /// A keeper that has restarted does not count until a set names its new boot.
+    RestartsDoNotCount,
+    /// Unless most keepers have kept running, a change must hear from them all.
+    AllAnswerAfterRestarts,
+    /// A keeper that has accepted a successor stores nothing more for owners.
+    AcceptingSeals,
+    /// A change carries the records over to the new set.
+    RecordsAreHandedOver,
+    /// A change goes on with any successor that a keeper has accepted.
+    AcceptedSuccessorsStand,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Keepers {
+    /// The first three are the first set. A fourth may take the place of one.
+    pub servers: u8,
+    pub owners: u8,
+    /// How many are attempted.
+    pub changes: u8,
+    pub restarts: u8,
+    pub without: Option<Rule>,
+}
+
+/// A set of keepers. The first is numbered 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Members {
+    number: u8,
+    servers: Set,
+    boots: [u8; MOST_SERVERS],
+}
+
+/// What a keeper has of the log. A record stands for the owners whose ledgers it lists, so a later owner's is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+struct Kept {
+    claim: u8,
+    record: Set,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+struct Stored {
+    set: Option<Members>,
+    promised: u8,
+    successor: Option<(u8, Members)>,
+    log: Kept,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+struct Server {
+    boot: u8,
+    stored: Stored,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+enum Owner {
+    #[default]
+    Idle,
+    Storing(Set),
+    Done,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+enum Change {
+    #[default]
+    Idle,
+    Prepared(Members, Members),
+    Chosen(Members, Kept),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub struct State {
+    servers: [Server; MOST_SERVERS],
+    /// In the order in which they were chosen.
+    sets: Vec<Members>,
+    owners: [Owner; 2],
+    changes: [Change; 2],
+    /// A copy of one server's disk, and whether that or an empty one has been put in its place.
+    copy: Option<(u8, Stored)>,
+    has_bad_disk: bool,
+    /// The records that owners have used, and in which set the last was read.
+    used: [Set; 2],
+    read_in: u8,
+    stored_in: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub enum Disk {
+    Own,
+    Old,
+    Empty,
+}
+
+/// Each call reaches some servers at once. One that gets too few answers may be made again.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Claim { owner: u8, set: u8, reaches: Set },
+    Store { owner: u8, set: u8, reaches: Set },
+    Prepare { change: u8, set: u8, reaches: Set, leaves_out: u8 },
+    Accept { change: u8, reaches: Set },
+    Install { change: u8, server: u8 },
+    CopyDisk(u8),
+    Restart(u8, Disk),
+}
+
+impl Kept {
+    fn merge(self, other: Self) -> Self {
+        Self { claim: self.claim.max(other.claim), record: self.record.max(other.record) }
+    }
+}
+
+impl Members {
+    fn is_majority(self, servers: usize) -> bool {
+        2 * servers > self.servers.len()
+    }
+}
+
+impl State {
+    fn stored(&mut self, server: u8) -> &mut Stored {
+        &mut self.servers[usize::from(server)].stored
+    }
+
+    fn has_kept_running(&self, server: u8, set: Members) -> bool {
+        self.servers[usize::from(server)].boot == set.boots[usize::from(server)]
+    }
+
+    /// Those that a call reaches, if all of them are in `set` and would take it.
+    fn takers(&self, set: Members, reaches: Set, takes: impl Fn(u8, Stored) -> bool) -> Option<Set> {
+        let is_taker = |server: u8| {
+            let stored = self.servers[usize::from(server)].stored;
+            set.servers.contains(server) && stored.set == Some(set) && takes(server, stored)
+        };
+        reaches.iter().all(is_taker).then_some(reaches)
+    }
+
+    fn restarts(&self) -> u8 {
+        self.servers.iter().map(|it| it.boot).sum()
+    }
+}
+
+impl Keepers {
+    fn has(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn serve(&self, state: &State, set: Members, reaches: Set, owner: u8) -> Option<Set> {
+        state.takers(set, reaches, |server, stored| {
+            (state.has_kept_running(server, set) || !self.has(Rule::RestartsDoNotCount))
+                && (stored.successor.is_none() || !self.has(Rule::AcceptingSeals))
+                && (stored.log.claim <= owner || !self.has(Rule::ClaimsFence))
+        })
+    }
+
+    /// Whether one of those that `answered` must remember all that most members have stored.
+    fn remember_all(&self, state: &State, set: Members, answered: Set) -> bool {
+        let is_trusted =
+            |it: &u8| state.has_kept_running(*it, set) || !self.has(Rule::AllAnswerAfterRestarts);
+        set.is_majority(answered.iter().filter(is_trusted).count()) || answered == set.servers
+    }
+
+    fn claim(&self, state: &mut State, owner: u8, set: Members, reaches: Set) -> Option<()> {
+        require(state.owners[usize::from(owner)] == Owner::Idle)?;
+        let mut record = Set::default();
+        for server in self.serve(state, set, reaches, owner)?.iter() {
+            let log = &mut state.stored(server).log;
+            (log.claim, record) = (log.claim.max(owner), record.max(log.record));
+        }
+        if set.is_majority(reaches.len()) {
+            record = if self.has(Rule::KeepersAreAsked) { record } else { Set::default() };
+            record.insert(owner);
+            (state.owners[usize::from(owner)], state.read_in) = (Owner::Storing(record), set.number);
+        }
+        Some(())
+    }
+
+    fn store(&self, state: &mut State, owner: u8, set: Members, reaches: Set) -> Option<()> {
+        let Owner::Storing(record) = state.owners[usize::from(owner)] else { return None };
+        for server in self.serve(state, set, reaches, owner)?.iter() {
+            let log = &mut state.stored(server).log;
+            *log = log.merge(Kept { claim: owner, record });
+        }
+        if set.is_majority(reaches.len()) {
+            (state.owners[usize::from(owner)], state.used[usize::from(owner)]) = (Owner::Done, record);
+            state.stored_in = if owner == 0 { set.number } else { state.stored_in };
+        }
+        Some(())
+    }
+
+    fn prepare(&self, state: &mut State, change: u8, set: Members, reaches: Set, out: u8) -> Option<()> {
+        require(state.changes[usize::from(change)] == Change::Idle)?;
+        let answered = state.takers(set, reaches, |_, stored| stored.promised <= change)?;
+        require(self.remember_all(state, set, answered))?;
+        let mut accepted = None;
+        for server in answered.iter() {
+            let stored = state.stored(server);
+            (stored.promised, accepted) = (change, accepted.max(stored.successor));
+        }
+        let servers = (0..self.servers).filter(|it| *it != out).collect();
+        let own = Members { number: set.number + 1, servers, boots: state.servers.map(|it| it.boot) };
+        let next = accepted.filter(|_| self.has(Rule::AcceptedSuccessorsStand)).map_or(own, |it| it.1);
+        state.changes[usize::from(change)] = Change::Prepared(set, next);
+        Some(())
+    }
+
+    fn accept(&self, state: &mut State, change: u8, reaches: Set) -> Option<()> {
+        let Change::Prepared(set, next) = state.changes[usize::from(change)] else { return None };
+        let answered = state.takers(set, reaches, |_, stored| stored.promised <= change)?;
+        let mut log = Kept::default();
+        for server in answered.iter() {
+            let stored = state.stored(server);
+            (stored.promised, stored.successor) = (change, Some((change, next)));
+            log = log.merge(stored.log);
+        }
+        if self.remember_all(state, set, answered) {
+            let log = if self.has(Rule::RecordsAreHandedOver) { log } else { Kept::default() };
+            state.changes[usize::from(change)] = Change::Chosen(next, log);
+            if !state.sets.contains(&next) {
+                state.sets.push(next);
+            }
+        }
+        Some(())
+    }
+
+    fn restart(&self, state: &mut State, server: u8, disk: Disk) -> Option<()> {
+        require(state.restarts() < self.restarts)?;
+        state.servers[usize::from(server)].boot += 1;
+        require(disk == Disk::Own || !std::mem::replace(&mut state.has_bad_disk, true))?;
+        let set = state.stored(server).set;
+        match disk {
+            Disk::Own => {}
+            Disk::Old => *state.stored(server) = state.copy.take().filter(|it| it.0 == server)?.1,
+            // Another member soon tells it of the set, and may know nothing more.
+            Disk::Empty => *state.stored(server) = Stored { set, ..Stored::default() },
+        }
+        Some(())
+    }
+}
+
+impl Model for Keepers {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let first = Members { servers: Set::from_iter(0..3), ..Members::default() };
+        let mut state = State { sets: vec![first], ..State::default() };
+        (0..3).for_each(|server| state.stored(server).set = Some(first));
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let leavers = if self.servers > 3 { vec![0, 3] } else { vec![3] };
+        for reaches in (1..1 << self.servers).map(Set) {
+            for set in 0..state.sets.len() as u8 {
+                for owner in 0..self.owners {
+                    actions.extend([
+                        Action::Claim { owner, set, reaches },
+                        Action::Store { owner, set, reaches },
+                    ]);
+                }
+                for change in 0..self.changes {
+                    actions.extend(leavers.iter().map(|&leaves_out| Action::Prepare {
+                        change,
+                        set,
+                        reaches,
+                        leaves_out,
+                    }));
+                }
+            }
+            actions.extend((0..self.changes).map(|change| Action::Accept { change, reaches }));
+        }
+        for server in 0..self.servers {
+            actions.extend((0..self.changes).map(|change| Action::Install { change, server }));
+        }
+        // The keepers are alike, so it is always the second whose disk is bad.
+        actions.extend([Action::CopyDisk(1), Action::Restart(1, Disk::Old), Action::Restart(1, Disk::Empty)]);
+        actions.extend((0..3).map(|server| Action::Restart(server, Disk::Own)));
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let (sets, mut state) = (&state.sets, state.clone());
+        let set_at = |index: u8| sets[usize::from(index)];
+        match action {
+            Action::Claim { owner, set, reaches } => self.claim(&mut state, owner, set_at(set), reaches)?,
+            Action::Store { owner, set, reaches } => self.store(&mut state, owner, set_at(set), reaches)?,
+            Action::Prepare { change, set, reaches, leaves_out } => {
+                self.prepare(&mut state, change, set_at(set), reaches, leaves_out)?;
+            }
+            Action::Accept { change, reaches } => self.accept(&mut state, change, reaches)?,
+            Action::Install { change, server } => {
+                let Change::Chosen(next, log) = state.changes[usize::from(change)] else { return None };
+                let stored = state.stored(server);
+                require(
+                    next.servers.contains(server) && stored.set.is_none_or(|it| it.number < next.number),
+                )?;
+                *stored = Stored { set: Some(next), log, ..Stored::default() };
+            }
+            Action::CopyDisk(server) => {
+                require(state.copy.is_none() && !state.has_bad_disk && state.restarts() < self.restarts)?;
+                state.copy = Some((server, *state.stored(server)));
+            }
+            Action::Restart(server, disk) => self.restart(&mut state, server, disk)?,
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        fn outlives_a_change(state: &State) -> bool {
+            state.used[1].len() == 2 && state.read_in > state.stored_in
+        }
+        vec![
+            Property::<Self>::always(ONE_HISTORY, |_, State { used: [first, second], .. }| {
+                first.len() == 0 || second.len() == 0 || second.contains(0)
+            }),
+            Property::<Self>::always(ONE_SUCCESSOR, |_, state| {
+                state.sets.iter().zip(0..).all(|(set, number)| set.number == number)
+            }),
+            Property::<Self>::sometimes(OUTLIVES_A_CHANGE, |_, state| outlives_a_change(state)),
+            Property::<Self>::sometimes(OUTLIVES_A_POWER_CUT, |_, state| {
+                let restarted =
+                    state.sets.last().expect("there is a first").boots.iter().filter(|it| **it > 0);
+                outlives_a_change(state) && state.has_bad_disk && restarted.count() >= 2
+            }),
+        ]
+    }
+}
