@@ -128,15 +128,6 @@ impl LogServer {
             reads: Semaphore::new(READS_AT_ONCE),
             continuity: ContinuityMemory::new(noted.mark.identity.boot),
         });
-        let examined = Arc::downgrade(&shared);
-        env.metrics().examine_with(move || {
-            let shared = examined.upgrade()?;
-            let (room, age) =
-                (shared.state.lock().store.room(), shared.scrubber.report(shared.env.now()).unchecked_for());
-            let readings =
-                vec![FREE.is(room.free_bytes), ROOM.is(room.total_bytes), UNSCRUBBED.is(age.as_secs())];
-            Some(HealthReport { readings, ..Default::default() })
-        });
         Ok(Self {
             shared,
             registry,
@@ -158,6 +149,7 @@ impl LogServer {
         let env = shared.env.clone();
         let (serving, writing) = (shared.clone(), shared.clone());
         let boots = KnownBoots::follow(&env, &registry);
+        examine(&shared, &boots, registry.clone());
         let checked = registry.clone();
         let server = Server::new(&env, Some(cluster))
             .with_boot(noted.mark.identity.boot)
@@ -203,6 +195,24 @@ impl LogServer {
         env.timeout(LAST_MARK_PATIENCE, marks).await;
         disk_failed(failure)
     }
+}
+
+/// Has `/readyz` and the metrics tell of this server.
+fn examine(shared: &Arc<Shared>, boots: &Arc<KnownBoots>, registry: Registry) {
+    let (examined, boots) = (Arc::downgrade(shared), Arc::downgrade(boots));
+    shared.env.metrics().examine_with(move || {
+        let shared = examined.upgrade()?;
+        let (room, age) =
+            (shared.state.lock().store.room(), shared.scrubber.report(shared.env.now()).unchecked_for());
+        let readings =
+            vec![FREE.is(room.free_bytes), ROOM.is(room.total_bytes), UNSCRUBBED.is(age.as_secs())];
+        let warnings = Vec::from_iter(registry_fault(&*boots.upgrade()?, &registry));
+        Some(HealthReport { readings, warnings, ..Default::default() })
+    });
+}
+
+fn registry_fault(boots: &KnownBoots, registry: &Registry) -> Option<String> {
+    boots.lacks_registry().then(|| registry.health().why_silent())
 }
 
 pub(crate) struct Shared {
@@ -326,6 +336,7 @@ impl Shared {
             LogServerCall::SetUnbrokenSince(call) => {
                 call.responder.finish(self.continuity.set(&call.request))
             }
+            LogServerCall::GetRegistryFault(call) => call.responder.reply(&registry_fault(boots, registry)),
             LogServerCall::LimitWrites(call) => {
                 tracing::info!(call.request.bytes_per_second, "the limit on writes has changed");
                 self.write_limit.send_replace(call.request.bytes_per_second);

@@ -1,8 +1,10 @@
 //! What a store must offer to serve as the registry.
 
+use std::collections::BTreeMap;
+
 use anabranch_model::{Address, Error, Result};
 use anabranch_wire::calls::registry::{
-    Incarnation, Listing, RegistryFault, RegistryHealth, Revision, Swap, Versioned,
+    Incarnation, Listing, MemberId, RegistryFault, RegistryHealth, Revision, Swap, Versioned,
 };
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -22,8 +24,8 @@ pub struct Session(pub(crate) u64);
 pub struct Membership {
     /// By the store's own count, which includes any that this process was not told of.
     pub size: usize,
-    /// Those that have just answered, once each.
-    pub serving: Vec<Address>,
+    /// Those that have just answered.
+    pub serving: BTreeMap<MemberId, Address>,
     pub faults: Vec<(Address, RegistryFault)>,
 }
 
@@ -102,6 +104,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Asks every member whether it is in touch with a quorum.
     async fn probe_members(&self) -> Membership {
         Membership::default()
+    }
+
+    /// The members that this process could move to. It asks nothing.
+    fn connected_members(&self) -> Vec<MemberId> {
+        Vec::new()
     }
 
     /// The incarnation that the present session leads to, or `None` if the backend can never tell. It may be asked only

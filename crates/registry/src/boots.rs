@@ -199,6 +199,11 @@ impl KnownBoots {
         false
     }
 
+    /// Whether the registry has stopped answering this process.
+    pub fn lacks_registry(&self) -> bool {
+        self.shared.view.borrow().lacks_registry
+    }
+
     async fn await_view<T>(&self, judge: impl Fn(&View) -> Option<T>) -> T {
         let mut views = self.shared.view.subscribe();
         loop {

@@ -11,7 +11,9 @@ use tokio::sync::watch;
 
 use crate::records::WriteProbe;
 use crate::tuning::{HEALTH_CHECK_INTERVAL, HEALTH_CHECK_WAIT};
-use crate::{Membership, Record, Registry, RegistryFault, RegistryFaultKind, RegistryHealth, Revision};
+use crate::{
+    MemberId, Membership, Record, Registry, RegistryFault, RegistryFaultKind, RegistryHealth, Revision,
+};
 
 /// No key has it, so a write that expects it changes nothing. etcd still checks its quota, its alarms and the caller's
 /// rights, and puts the write through its log.
@@ -39,6 +41,11 @@ impl Registry {
     /// Asks every member whether it is in touch with a quorum. That costs each two small reads.
     pub async fn probe_members(&self) -> Membership {
         self.backend.probe_members().await
+    }
+
+    /// The members that this process could move to. It asks nothing, so one that has fallen silent is listed for some seconds.
+    pub fn connected_members(&self) -> Vec<MemberId> {
+        self.backend.connected_members()
     }
 
     /// For reads that a person waits for. If they fail, or outlast `limit`, the error names the registry as the cause.

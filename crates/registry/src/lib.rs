@@ -33,7 +33,8 @@ mod upgrade;
 mod watched;
 
 pub use anabranch_wire::calls::registry::{
-    Incarnation, Listing, RegistryFault, RegistryFaultKind, RegistryHealth, Revision, Swap, Versioned,
+    Incarnation, Listing, MemberId, RegistryFault, RegistryFaultKind, RegistryHealth, Revision, Swap,
+    Versioned,
 };
 pub use backend::{Backend, MAX_VALUE_BYTES, Membership, Session, Update};
 pub use boots::KnownBoots;

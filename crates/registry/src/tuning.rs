@@ -38,6 +38,9 @@ pub const FOREIGN_RECHECK: Duration = Duration::from_secs(3);
 /// Within a term, a member is asked for its list of members at most this often, since one that is cut off keeps an old list.
 pub const RECOUNT_PAUSE: Duration = Duration::from_secs(3);
 
+/// Nothing shows that a member has been added, so the one in use is asked for its list this often. It answers by itself.
+pub const RECOUNT_INTERVAL: Duration = Duration::from_secs(30);
+
 /// How much longer than the first of etcd's members the others may take to give their incarnations.
 pub const STRAGGLERS_WAIT: Duration = Duration::from_millis(100);
 

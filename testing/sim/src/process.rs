@@ -1,11 +1,11 @@
 //! A program on a node, with a supervisor that starts it again if it ends by itself.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anabranch_model::NodeName;
-use anabranch_platform::Env;
+use anabranch_platform::{Env, HealthReport, Metrics};
 use anabranch_world::{Node, World};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -21,6 +21,7 @@ pub struct Process {
     program: Box<dyn Fn(Env) -> BoxFuture<'static, ()> + Send + Sync>,
     state: Mutex<State>,
     starts: AtomicU64,
+    metrics: Mutex<Weak<Metrics>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,6 +45,7 @@ impl Process {
             program,
             state: State::Stopped.into(),
             starts: 0.into(),
+            metrics: Mutex::default(),
         })
     }
 
@@ -57,8 +59,16 @@ impl Process {
             tracing::info!("{} started", self.node);
             self.starts.fetch_add(1, Relaxed);
             let process = self.clone();
-            self.node.start(|env| (self.program)(env).map(move |()| process.exit()));
+            self.node.start(|env| {
+                *self.metrics.lock() = Arc::downgrade(env.metrics());
+                (self.program)(env).map(move |()| process.exit())
+            });
         }
+    }
+
+    /// What its `/readyz` would go by.
+    pub fn health(&self) -> HealthReport {
+        self.metrics.lock().upgrade().expect("it is running").examine()
     }
 
     /// How often it has been started.

@@ -8,5 +8,6 @@ mod full_etcd;
 mod incarnations;
 mod load;
 mod lone_etcd;
+mod members;
 mod race;
 mod strays;

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use tempfile::TempDir;
 
 use crate::registry::deployment::{set, settle};
-use crate::registry::lone_etcd::{LoneEtcd, location};
+use crate::registry::lone_etcd::{LoneEtcd, await_service, location};
 
 const HUNG_AFTER: Duration = Duration::from_secs(300);
 
@@ -17,8 +17,8 @@ async fn value(env: &Env, backend: &dyn Backend) -> Option<bytes::Bytes> {
     settle(env, || backend.get("key")).await.map(|found| found.value)
 }
 
-/// The third member is started again by itself, on the data in `stray_folder`.
-async fn replace_a_member(stray_folder: &str, flags: &[&str]) {
+/// The third member is started again by itself, on the data in `stray_folder`. If it `grows`, it is given a second member.
+async fn replace_a_member(stray_folder: &str, flags: &[&str], grows: bool) {
     let (env, folder) = (&Env::real(), TempDir::new().unwrap());
     let test = async {
         let mut etcd = Etcd::start(folder.path()).unwrap();
@@ -26,7 +26,15 @@ async fn replace_a_member(stray_folder: &str, flags: &[&str]) {
         let running = location(&addresses).backend(env);
         set(env, &*running, "key", Some("shared")).await;
         etcd.member(2).kill().unwrap();
-        let _stray = LoneEtcd::start(env, &folder.path().join(stray_folder), &addresses[2], flags).await;
+        let forced = LoneEtcd::start(env, &folder.path().join(stray_folder), &addresses[2], flags).await;
+        let port = Port::reserve().unwrap();
+        let second = grows.then(|| {
+            forced.update_peer_address(&addresses[2]);
+            LoneEtcd::join(&addresses[2], &folder.path().join("second"), &port.address(), false)
+        });
+        if second.is_some() {
+            await_service(env, &port.address()).await;
+        }
         let stray = location([&addresses[2]]).backend(env);
         set(env, &*stray, "key", Some("the stray's")).await;
 
@@ -56,13 +64,18 @@ async fn replace_a_member(stray_folder: &str, flags: &[&str]) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_empty_etcd_at_a_members_address_is_never_used() {
-    replace_a_member("empty", &[]).await;
+    replace_a_member("empty", &[], false).await;
 }
 
 /// It has the cluster's id, and all its keys.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_member_that_was_forced_into_a_cluster_of_its_own_is_never_used() {
-    replace_a_member("etcd-2", &["--force-new-cluster"]).await;
+    replace_a_member("etcd-2", &["--force-new-cluster"], false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_forced_cluster_that_has_been_given_a_second_member_is_never_used() {
+    replace_a_member("etcd-2", &["--force-new-cluster"], true).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

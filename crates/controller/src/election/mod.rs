@@ -219,7 +219,7 @@ fn server(
 ) -> Server {
     let (ControllerContext { env, gauge, .. }, standbys) = (context, context.standbys.clone());
     let (for_clients, for_standbys, tasks) = (term.subscribe(), term.subscribe(), env.clone());
-    let (for_probes, logs) = (env.clone(), context.logs.clone());
+    let (for_probes, logs, registry) = (env.clone(), context.logs.clone(), context.registry.clone());
     let handover = context.handover.clone();
     let (probed, called, followed) = (gauge.clone(), gauge.clone(), beacon_keys.clone());
     Server::new(env, Some(cluster))
@@ -247,8 +247,11 @@ fn server(
                 responder.reply(&handover.ask(request, tasks.now()))
             }
             StandbyCall::CanTakeOver(Inbound { responder, .. }) => {
-                let logs = logs.clone();
-                tasks.spawn(async move { responder.reply(&logs.reaches(LogId::Controller).await) }).detach()
+                let (logs, registry) = (logs.clone(), registry.clone());
+                let members = async move {
+                    logs.reaches(LogId::Controller).await.then(|| registry.connected_members())
+                };
+                tasks.spawn(async move { responder.reply(&members.await) }).detach()
             }
         })
 }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, Weak};
 
 use anabranch_model::Address;
+use anabranch_wire::calls::registry::MemberId;
 use anabranch_wire::calls::standby::CanTakeOver;
 use anabranch_wire::pressure::BeaconKey;
 use anabranch_wire::rpc::Peers;
@@ -32,10 +33,10 @@ impl Standbys {
         self.0.lock().expect("a panic stops the process").iter().filter_map(Weak::upgrade).collect()
     }
 
-    /// Those that could take over.
-    pub async fn ready(&self, peers: &Peers) -> BTreeSet<Arc<Address>> {
+    /// Those that could take over, each with the members of the registry that it is connected to.
+    pub async fn ready(&self, peers: &Peers) -> BTreeMap<Arc<Address>, Vec<MemberId>> {
         let if_ready = |address: Arc<Address>| {
-            peers.get(&address).call(&CanTakeOver).map(|answer| (answer == Ok(true)).then_some(address))
+            peers.get(&address).call(&CanTakeOver).map(|answer| Some((address, answer.ok()??)))
         };
         join_all(self.addresses().into_iter().map(if_ready)).await.into_iter().flatten().collect()
     }

@@ -122,6 +122,7 @@ impl Leader {
             out_of_reach,
             reach,
             lacks_registry,
+            registry_members,
             failing_pulls,
             acknowledgements,
             outages,
@@ -134,7 +135,7 @@ impl Leader {
             self.propose(Record::Placement(PlacementChange::HostBooted(host.clone(), boot)));
         }
         self.hosts.placer.damping.note_report(&host, boot, self.now);
-        self.hosts.placer.record_for_status(&host, acknowledgements, outages);
+        self.hosts.placer.record_for_status(&host, acknowledgements, outages, registry_members);
         containers.iter().for_each(|container| self.hosts.meter.note(container));
         let serving = containers.iter().filter(|report| report.phase == Phase::Serving);
         let serving: Vec<_> = serving.map(|report| report.container).collect();

@@ -108,8 +108,13 @@ impl Leader {
                     require_draining::<HostRecord>(registry, role, &name).await.and(Ok(host_pending))
                 }
                 NodeRole::LogServer => {
-                    let pending = scrubbed_census(&context, Some(&name), wait).await?;
-                    require_draining::<LogServerRecord>(registry, role, &name).await.and(Ok(pending))
+                    let before = require_draining::<LogServerRecord>(registry, role, &name).await?;
+                    let mut pending = scrubbed_census(&context, Some(&name), wait).await?;
+                    // Logs may have returned to it between an undrain and another drain.
+                    if require_draining::<LogServerRecord>(registry, role, &name).await? != before {
+                        pending.push("another look, since its record has changed".into());
+                    }
+                    Ok(pending)
                 }
             }
         };
@@ -179,10 +184,14 @@ pub(super) fn get_revision(
     context.env.spawn(read.map(|revision| responder.finish(revision))).detach();
 }
 
-async fn require_draining<R: Drainable>(registry: &Registry, role: NodeRole, name: &NodeName) -> Result<()> {
+async fn require_draining<R: Drainable>(
+    registry: &Registry,
+    role: NodeRole,
+    name: &NodeName,
+) -> Result<Revision> {
     let record = registry.get::<R>(name).await?;
     let mut record = record.ok_or_else(|| Error::NotFound(format!("{role} {name}")))?;
-    if *record.value.draining() { Ok(()) } else { Err(not_draining(role, name)) }
+    if *record.value.draining() { Ok(record.revision) } else { Err(not_draining(role, name)) }
 }
 
 fn not_draining(role: NodeRole, name: &NodeName) -> Error {

@@ -11,15 +11,15 @@ use anabranch_wire::calls::control::{
     Cause, GetCheckedStatus, GetStatus, HostStatus, LogServerStatus, LogStatus, Problem, Status,
 };
 use anabranch_wire::calls::health::Component;
-use anabranch_wire::calls::log_server::GetReplicaStatus;
+use anabranch_wire::calls::log_server::{GetRegistryFault, GetReplicaStatus};
 use anabranch_wire::rpc::{Call, Inbound, Responder};
-use futures::future::{join, try_join4};
+use futures::future::{join, join_all, try_join4};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 
 use super::backlog::SURVEY_BYTES;
 use super::storage_check::check_storage;
-use super::zone_status::{ready_standbys, zone_statuses};
+use super::zone_status::{Successors, ready_standbys, zone_statuses};
 use super::{ControllerContext, Leader};
 use crate::policy::Observation;
 
@@ -78,6 +78,9 @@ impl Leader {
         let (context, observations) = (self.context.clone(), self.hosts.placer.observations());
         let reports_bytes: usize = observations.values().map(|it| codec::encoded_bytes(&it.containers)).sum();
         responder.charge_more(SURVEY_BYTES + reports_bytes);
+        let able =
+            observations.iter().filter_map(|(name, it)| Some((name.clone(), it.registry_members.clone()?)));
+        let able_hosts = BTreeMap::from_iter(able);
         let open_transactions = self.state().transactions.unfinished() as u64;
         let merge_delay =
             self.state().merge_delays(self.uptime).map(|(_, delay)| delay).max().unwrap_or_default();
@@ -97,14 +100,17 @@ impl Leader {
             .await;
             let (log_servers, mut hosts, logs, keepers) = listings?;
             // A frozen zone keeps them all waiting.
-            let (mut log_servers, ready, members, keepers): (Vec<_>, _, _, _) = futures::join!(
+            let (mut log_servers, standbys, members, keepers, lacking): (Vec<_>, _, _, _, _) = futures::join!(
                 log_servers.collect(),
                 ready_standbys(&context),
                 context.registry.probe_members(),
-                context.logs.keeper_census(keepers)
+                context.logs.keeper_census(keepers),
+                log_servers_without_registry(&context)
             );
             log_servers.iter_mut().for_each(|it| it.keeper = keepers.standing_of(&it.name));
             problems.extend(too_few_keepers(&keepers));
+            let ready = Successors { hosts: able_hosts, standbys };
+            problems.extend(lacking);
             let is_new = |address| registry.members.iter().all(|(known, _)| known != address);
             let found = Vec::from_iter(members.faults.iter().filter(|(address, _)| is_new(address)).cloned());
             registry.members.extend(found);
@@ -158,6 +164,16 @@ fn missing_log_servers(servers: &[LogServerStatus], logs: &[(LogId, LogRecord)])
     (possible < copies).then(|| Cause::NodeDown.of("a log server", detail))
 }
 
+/// Such a server still stores entries, but it cannot start again, and the registry's record of its journal falls behind.
+async fn log_servers_without_registry(context: &ControllerContext) -> Vec<Problem> {
+    let servers = Vec::from_iter(context.registry.follow::<LogServerRecord>().view().values().cloned());
+    let ask = |LogServerRecord { name, address, .. }| {
+        let problem = move |why| Cause::Registry.of(format_args!("log server {name}"), why);
+        context.peers.get(&address).call(&GetRegistryFault).map(|fault| fault.ok()?.map(problem))
+    };
+    join_all(servers.into_iter().filter(|it| !it.draining).map(ask)).await.into_iter().flatten().collect()
+}
+
 /// Every host in the registry. The placer's copies of the records will not do, since it hears of a drain, an undrain or
 /// a removal only after that has been answered.
 async fn list_hosts(
@@ -166,7 +182,7 @@ async fn list_hosts(
 ) -> Result<Vec<HostStatus>> {
     let hosts = context.registry.list::<HostRecord>().await?.entries.into_iter().map(|(_, stored)| {
         let HostRecord { name, machine, zone, address, draining, .. } = stored.value;
-        let Observation { up, containers, acknowledgements, outages } =
+        let Observation { up, containers, acknowledgements, outages, .. } =
             observations.remove(&name).unwrap_or_default();
         HostStatus {
             name,

@@ -14,6 +14,7 @@ use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::control::{Pending, Problem};
 use anabranch_wire::calls::health::{Component, Reach};
 use anabranch_wire::calls::orders::{ContainerReport, ObjectCheck, Phase};
+use anabranch_wire::calls::registry::MemberId;
 
 use self::colocation::Stay;
 use self::moves::Outage;
@@ -67,6 +68,8 @@ pub struct Observation {
     pub containers: Vec<ContainerReport>,
     pub acknowledgements: Latencies,
     pub outages: Vec<Problem>,
+    /// Those that it is connected to, unless it is down or lacks the registry.
+    pub registry_members: Option<Vec<MemberId>>,
 }
 
 struct Contact {
@@ -83,6 +86,7 @@ struct Contact {
     missed: BTreeMap<ContainerId, Instant>,
     reach: BTreeMap<ContainerId, Reach>,
     lacks_registry: bool,
+    registry_members: Vec<MemberId>,
     registry_changed_at: Instant,
     /// By the container that pulls and the holder: since when, with both of them served.
     failing_pulls: BTreeMap<(ContainerId, ContainerId), Instant>,
@@ -170,6 +174,7 @@ impl ContainerPlacer {
                 missed: BTreeMap::new(),
                 reach: BTreeMap::new(),
                 lacks_registry: false,
+                registry_members: Vec::new(),
                 registry_changed_at: self.began,
                 failing_pulls: BTreeMap::new(),
             };
@@ -253,9 +258,16 @@ impl ContainerPlacer {
         }
     }
 
-    pub fn record_for_status(&mut self, host: &NodeName, acknowledgements: Latencies, outages: Vec<Problem>) {
+    pub fn record_for_status(
+        &mut self,
+        host: &NodeName,
+        acknowledgements: Latencies,
+        outages: Vec<Problem>,
+        registry_members: Vec<MemberId>,
+    ) {
         if let Some(contact) = self.contacts.get_mut(host) {
             (contact.acknowledgements, contact.outages) = (acknowledgements, outages);
+            contact.registry_members = registry_members;
         }
     }
 
@@ -344,6 +356,10 @@ impl ContainerPlacer {
         self.contacts.get(host).is_some_and(|contact| matches!(contact.link, Link::Sound { .. }))
     }
 
+    fn can_take_over(&self, host: &NodeName) -> bool {
+        self.is_in_touch(host) && !self.contacts[host].lacks_registry
+    }
+
     pub fn records(&self) -> impl Iterator<Item = &HostRecord> {
         self.contacts.values().map(|contact| &contact.record)
     }
@@ -373,12 +389,16 @@ impl ContainerPlacer {
     }
 
     pub fn observations(&self) -> BTreeMap<NodeName, Observation> {
-        let observe = |name, Contact { containers, acknowledgements, outages, .. }: &Contact| Observation {
-            up: self.is_in_touch(name),
-            containers: containers.clone(),
-            acknowledgements: acknowledgements.clone(),
-            outages: outages.clone(),
-        };
+        let observe =
+            |name, Contact { containers, acknowledgements, outages, registry_members, .. }: &Contact| {
+                Observation {
+                    up: self.is_in_touch(name),
+                    containers: containers.clone(),
+                    acknowledgements: acknowledgements.clone(),
+                    outages: outages.clone(),
+                    registry_members: self.can_take_over(name).then(|| registry_members.clone()),
+                }
+            };
         self.contacts.iter().map(|(name, contact)| (name.clone(), observe(name, contact))).collect()
     }
 
@@ -389,7 +409,12 @@ impl ContainerPlacer {
             true => Some(format!("container {container} to leave {host}")),
             false => self.pending_takeover(container, seat),
         });
-        unmarked.into_iter().chain(seats).collect()
+        // Otherwise it is the host that containers would go to.
+        let is_relief =
+            |it: &NodeName| it != host && !placement.draining.contains(it) && self.can_take_over(it);
+        let relief = (!placement.hosts.keys().any(is_relief))
+            .then(|| "another host that is up and reaches the registry".into());
+        unmarked.into_iter().chain(seats).chain(relief).collect()
     }
 
     /// What must happen before every host that is not drained serves its own containers.

@@ -175,6 +175,7 @@ impl Placement {
             leader: Default::default(),
             version: self.version,
             new_containers,
+            drained: self.draining.iter().filter(|it| self.served_by(it).is_empty()).cloned().collect(),
             hosts: interleave_zones(hosts.into_values(), |it| self.zones.get(&it.host).cloned()),
             sick_log_servers: self.sick_log_servers(),
             voucher_key: self.voucher_key.unwrap_or_default(),

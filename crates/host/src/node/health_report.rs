@@ -19,16 +19,18 @@ const UNSCRUBBED: Metric =
     Metric::new("object_scrub_age_seconds", "How long ago the last whole read of its objects began");
 const THROTTLED: Metric = Metric::new("throttled", "1 while writers are being slowed for lack of room");
 
-/// A host is ready once it knows where every container is, and serves all of its own, unless it is drained.
+/// A host is ready once it knows where every container is, and serves all of its own, unless the controller leaves it out.
 /// It stays ready without storage or the registry, since all hosts lose those together, and still take writes.
-pub fn health_report(report: &HostReport, is_drained: bool) -> HealthReport {
+pub fn health_report(report: &HostReport, why_left_out: Option<&str>) -> HealthReport {
     let unassigned = (report.assigned == 0).then(|| "it has not heard from a controller yet".into());
-    let drained = is_drained.then(|| "it is drained".into());
     let problems = report.containers.iter().flat_map(|it| it.problems(&report.host));
     let (unserved, others): (Vec<_>, Vec<_>) =
         report.outages.iter().cloned().chain(problems).partition(|it| it.cause == Cause::ContainerNotServed);
-    let obstacles =
-        unassigned.or(drained).into_iter().chain(unserved.into_iter().map(|it| it.detail)).collect();
+    let obstacles = unassigned
+        .or(why_left_out.map(String::from))
+        .into_iter()
+        .chain(unserved.into_iter().map(|it| it.detail))
+        .collect();
     let warnings = others.into_iter().map(|it| it.detail).collect();
     let readings = report.containers.iter().flat_map(|container| {
         let readings = [

@@ -47,7 +47,7 @@ impl Supervisor {
         let this = Arc::new(Self { node: node.clone(), shard, set_master_keys, assigned: Mutex::default() });
         let examined = Arc::downgrade(&this);
         node.env.metrics().examine_with(move || {
-            examined.upgrade().map(|it| health_report(&it.host_report(), it.is_drained()))
+            examined.upgrade().map(|it| health_report(&it.host_report(), it.why_left_out()))
         });
         this
     }
@@ -62,9 +62,8 @@ impl Supervisor {
         self.assigned.lock().latest.hosts.len()
     }
 
-    /// A host that the controller can reach, and yet leaves out, has been drained.
-    fn is_drained(&self) -> bool {
-        self.assigned.lock().latest.hosts.iter().all(|host| host.host != self.node.name)
+    fn why_left_out(&self) -> Option<&'static str> {
+        self.assigned.lock().latest.why_left_out(&self.node.name)
     }
 
     fn take_call(self: &Arc<Self>, call: OrdersCall, connections: impl Fn() -> Vec<(ClientId, usize)>) {
@@ -169,6 +168,7 @@ impl Supervisor {
             reach,
             failing_pulls,
             lacks_registry: node.logs.lacks_registry(),
+            registry_members: node.registry.connected_members(),
             outages: node.outages(),
             acknowledgements: node.env.metrics().latencies(Timing::Acknowledgement),
         }

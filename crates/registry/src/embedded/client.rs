@@ -14,12 +14,14 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 
 use crate::backend::check_size;
-use crate::{Backend, Incarnation, Listing, Membership, Revision, Session, Swap, Versioned};
+use crate::{Backend, Incarnation, Listing, MemberId, Membership, Revision, Session, Swap, Versioned};
 
 const RPC_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A registry whose disk hangs still sends heartbeats, so timeout alone would wait for ever.
 const WRITE_WITHIN: Duration = Duration::from_secs(5);
+
+const ONLY_MEMBER: MemberId = 0;
 
 pub struct Client {
     env: Env,
@@ -43,7 +45,15 @@ impl Client {
 impl Backend for Client {
     async fn probe_members(&self) -> Membership {
         // Whoever can read anything has heard from the only member.
-        Membership { size: 1, serving: vec![self.peer.address().clone()], faults: Vec::new() }
+        Membership {
+            size: 1,
+            serving: [(ONLY_MEMBER, self.peer.address().clone())].into(),
+            faults: Vec::new(),
+        }
+    }
+
+    fn connected_members(&self) -> Vec<MemberId> {
+        vec![ONLY_MEMBER]
     }
 
     async fn get(&self, key: &str) -> Result<Option<Versioned<Bytes>>> {

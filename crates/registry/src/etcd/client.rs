@@ -16,7 +16,8 @@ use super::members::Members;
 use super::messages::{Compare, Event, KeyValue, Operation, Range, Txn, Watch};
 use crate::backend::check_size;
 use crate::{
-    Backend, Incarnation, Listing, Membership, RegistryHealth, Revision, Session, Swap, Update, Versioned,
+    Backend, Incarnation, Listing, MemberId, Membership, RegistryHealth, Revision, Session, Swap, Update,
+    Versioned,
 };
 
 /// The revision of an empty etcd. No key has it, and none has a lower one.
@@ -144,6 +145,10 @@ impl Backend for Client {
 
     async fn probe_members(&self) -> Membership {
         self.members.probe().await
+    }
+
+    fn connected_members(&self) -> Vec<MemberId> {
+        self.members.connected()
     }
 
     fn health(&self) -> RegistryHealth {

@@ -1,8 +1,11 @@
 //! Decides which of the named addresses are answered by the registry, and which by some other etcd.
 //!
-//! The registry is the etcd cluster that most of the named addresses belong to. That needs nothing on disk, so it holds
-//! for a process that has just started, whichever member answers first. A stray's contents would prove nothing, since it
-//! may have been made from a snapshot. Nor is its cluster id enough, since `--force-new-cluster` keeps that.
+//! The registry is the etcd cluster that has most of the members which the process knows of. That leaves no other cluster a
+//! quorum of them. A process that starts knows only the named addresses, so the rule needs nothing on disk, and holds whichever
+//! member answers first. From then on it knows the voters that the member in use lists.
+//!
+//! A stray's contents would prove nothing, since it may have been made from a snapshot. Nor is its cluster id enough, since
+//! `--force-new-cluster` keeps that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,13 +19,24 @@ use crate::{RegistryFault, RegistryFaultKind};
 pub struct Identity {
     pub cluster: u64,
     pub member: u64,
+    /// Those that vote. A learner is no part of any quorum, and serves nothing.
     pub members: BTreeSet<u64>,
     /// Where those serve clients, as `host:port`.
     advertised: BTreeMap<String, u64>,
 }
 
+/// The cluster that a process uses, as it last saw it.
+#[derive(Clone, Debug)]
+pub struct Pinned {
+    pub cluster: u64,
+    members: BTreeSet<u64>,
+    /// Which of those it calls at each address.
+    called_at: BTreeMap<Address, u64>,
+}
+
 impl From<MemberListReply> for Identity {
-    fn from(MemberListReply { header, members }: MemberListReply) -> Self {
+    fn from(MemberListReply { header, mut members }: MemberListReply) -> Self {
+        members.retain(|member| !member.is_learner);
         let urls = members.iter().flat_map(|member| member.client_urls.iter().map(|url| (url, member.id)));
         let authority = |url: &String| Some(url.parse::<http::Uri>().ok()?.authority()?.to_string());
         Self {
@@ -37,27 +51,40 @@ impl From<MemberListReply> for Identity {
 impl Identity {
     /// Fails unless this member is the registry's.
     ///
-    /// `named` has each address, with what last answered there. `pinned` is the cluster that the process has used so far.
+    /// `called` has each address that the process calls, with what last answered there. Until it has `pinned` a cluster,
+    /// those must be the named ones.
     pub fn require_registry<'a>(
         &self,
-        named: impl ExactSizeIterator<Item = (&'a Address, Option<&'a Identity>)>,
-        pinned: Option<u64>,
+        called: impl Iterator<Item = (&'a Address, Option<&'a Identity>)>,
+        pinned: Option<&Pinned>,
     ) -> Result<(), RegistryFault> {
-        let (cluster, all) = (self.cluster, named.len());
-        let own = named.filter(|(address, answer)| self.includes(address, *answer)).count();
-        let detail = match pinned {
-            Some(pinned) if pinned != cluster => {
-                format!("its cluster id is {cluster:x}, and this process has been using {pinned:x}")
+        let foreign = |detail| Err(RegistryFault { kind: RegistryFaultKind::Foreign, detail });
+        let called = BTreeMap::from_iter(called);
+        let (cluster, named, found) = (self.cluster, called.len(), self.pin(called.into_iter()));
+        let (own, all, known) = match pinned {
+            Some(&Pinned { cluster: pinned, .. }) if pinned != cluster => {
+                return foreign(format!(
+                    "its cluster id is {cluster:x}, and this process has been using {pinned:x}"
+                ));
             }
-            // Members may be replaced one by one while a process runs, until few of its addresses are left.
-            Some(_) if self.members.len() > 1 => return Ok(()),
-            _ if 2 * own > all => return Ok(()),
-            _ => format!(
-                "only {own} of the {all} addresses in --registry are known to be in its cluster, {cluster:x}, and \
-                 most must be"
-            ),
+            Some(pinned) => {
+                (found.count_kept(pinned), pinned.members.len(), "members that this process last saw")
+            }
+            None => (found.called_at.len(), named, "addresses in --registry"),
         };
-        Err(RegistryFault { kind: RegistryFaultKind::Foreign, detail })
+        if 2 * own > all {
+            return Ok(());
+        }
+        foreign(format!(
+            "only {own} of the {all} {known} are known to be in its cluster, {cluster:x}, and most must be"
+        ))
+    }
+
+    /// This member's cluster. `called` is as in [`Self::require_registry`].
+    pub fn pin<'a>(&self, called: impl Iterator<Item = (&'a Address, Option<&'a Identity>)>) -> Pinned {
+        let called_at =
+            called.filter_map(|(address, answer)| Some((address.clone(), self.member_at(address, answer)?)));
+        Pinned { cluster: self.cluster, members: self.members.clone(), called_at: called_at.collect() }
     }
 
     /// Whether these are most of the members that each of them lists. One that answers at two addresses counts once.
@@ -71,7 +98,7 @@ impl Identity {
         self.advertised.contains_key(address.as_str())
     }
 
-    /// Where the members serve that are not among the `named` ones, which are as in [`Self::require_registry`].
+    /// Where the members serve that are not among the `named` ones, which come with what answers there now.
     pub fn unnamed_members<'a>(
         &self,
         named: impl Iterator<Item = (&'a Address, Option<&'a Identity>)>,
@@ -84,12 +111,19 @@ impl Identity {
     }
 
     /// An address that does not answer still counts if the cluster advertises it, so one member is enough to start on.
-    fn includes(&self, address: &Address, answer: Option<&Identity>) -> bool {
-        self.advertises(address)
-            || answer.is_some_and(|other| {
-                other.cluster == self.cluster
-                    && (other.member == self.member || self.members.contains(&other.member))
-            })
+    fn member_at(&self, address: &Address, answer: Option<&Identity>) -> Option<u64> {
+        let is_own =
+            |other: &&Identity| other.cluster == self.cluster && self.members.contains(&other.member);
+        self.advertised.get(address.as_str()).copied().or(answer.filter(is_own).map(|it| it.member))
+    }
+}
+
+impl Pinned {
+    /// How many of the `earlier` members are still here, or have a successor at their address.
+    fn count_kept(&self, earlier: &Self) -> usize {
+        let vacated = earlier.called_at.iter().filter(|(_, id)| !self.members.contains(id));
+        let successors = vacated.filter_map(|(address, _)| self.called_at.get(address));
+        BTreeSet::from_iter(self.members.intersection(&earlier.members).chain(successors)).len()
     }
 }
 
@@ -103,8 +137,10 @@ mod tests {
         Some(Identity { cluster, member, members: members.iter().copied().collect(), advertised })
     }
 
-    fn admitted(host: &str, answers: [Option<Identity>; 3], pinned: Option<u64>) -> [bool; 3] {
+    fn admitted(host: &str, answers: [Option<Identity>; 3], used: Option<Identity>) -> [bool; 3] {
         let addresses = [1, 2, 3].map(|number| format!("{host}{number}:1").parse::<Address>().unwrap());
+        let pinned = used.map(|it| it.pin(addresses.iter().map(|address| (address, None))));
+        let pinned = pinned.as_ref();
         let named = || addresses.iter().zip(answers.iter().map(Option::as_ref));
         answers
             .each_ref()
@@ -114,9 +150,9 @@ mod tests {
     #[test]
     fn a_stray_is_refused_whether_or_not_the_others_have_answered() {
         let (rebuilt, forced, elsewhere) = (member(8, 3, &[3]), member(7, 3, &[3]), member(9, 3, &[3, 4, 5]));
-        for stray in [rebuilt, forced, elsewhere] {
-            for pinned in [None, Some(7)] {
-                assert_eq!(admitted("m", [None, None, stray.clone()], pinned), [false; 3]);
+        for stray in [rebuilt, forced, elsewhere, member(7, 3, &[3, 4]), member(7, 3, &[3, 4, 5])] {
+            for pinned in [None, member(7, 1, &[1, 2, 3])] {
+                assert_eq!(admitted("m", [None, None, stray.clone()], pinned.clone()), [false; 3]);
                 let answers = [member(7, 1, &[1, 2, 3]), None, stray.clone()];
                 assert_eq!(admitted("m", answers, pinned), [true, false, false]);
             }
@@ -141,7 +177,29 @@ mod tests {
 
     #[test]
     fn a_running_process_follows_its_cluster_through_replacements_and_never_moves_to_another() {
-        assert_eq!(admitted("m", [member(7, 1, &[1, 4, 5]), None, None], Some(7)), [true, false, false]);
-        assert_eq!(admitted("m", [1, 2, 3].map(|id| member(8, id, &[1, 2, 3])), Some(7)), [false; 3]);
+        let lists: [&[u64]; 5] = [&[1, 2, 3], &[1, 2], &[1, 2, 4], &[1, 2, 4, 5], &[1, 4, 5]];
+        for (before, after) in lists.iter().zip(&lists[1..]) {
+            assert_eq!(
+                admitted("m", [member(7, 1, after), None, None], member(7, 1, before)),
+                [true, false, false]
+            );
+        }
+        assert_eq!(
+            admitted("m", [1, 2, 3].map(|id| member(8, id, &[1, 2, 3])), member(7, 1, &[1, 2, 3])),
+            [false; 3]
+        );
+    }
+
+    #[test]
+    fn members_that_have_left_do_not_take_a_running_process_back() {
+        let former = |id| member(7, id, &[1, 2, 3]);
+        assert_eq!(admitted("m", [None, former(2), former(3)], member(7, 1, &[1, 4, 5])), [false; 3]);
+    }
+
+    #[test]
+    fn a_successor_at_a_members_address_stands_for_it_but_no_member_counts_twice() {
+        let (used, new) = (member(7, 1, &[1, 2, 3]), |id| member(7, id, &[1, 4, 5]));
+        assert_eq!(admitted("m", [None, new(4), new(5)], used.clone()), [false, true, true]);
+        assert_eq!(admitted("m", [None, member(7, 3, &[3]), None], used), [false; 3]);
     }
 }

@@ -18,7 +18,7 @@ use super::faults::{Handling, classify, handling, unreachable};
 use super::messages::{Event, Range, Txn, TxnReply, Watch};
 use super::routing::{Route, Router};
 use crate::tuning::{REFUSAL_PAUSE, REQUEST_TIMEOUT, RESEND_FACTOR};
-use crate::{Incarnation, Membership, RegistryFault, RegistryFaultKind, RegistryHealth, Session};
+use crate::{Incarnation, MemberId, Membership, RegistryFault, RegistryFaultKind, RegistryHealth, Session};
 
 /// Replies to a watch that have already arrived are taken together, up to this many.
 const REPLIES_AT_ONCE: usize = 4096;
@@ -48,6 +48,10 @@ impl Members {
     pub fn health(&self) -> RegistryHealth {
         let fault = self.failures.lock().iter().flatten().next().map(|(fault, _)| fault.clone());
         RegistryHealth { fault, members: self.router.member_faults() }
+    }
+
+    pub fn connected(&self) -> Vec<MemberId> {
+        self.router.connected_members()
     }
 
     pub async fn probe(&self) -> Membership {

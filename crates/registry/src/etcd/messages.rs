@@ -222,4 +222,6 @@ pub struct ListedMember {
     pub id: u64,
     #[prost(string, repeated, tag = 4)]
     pub client_urls: Vec<String>,
+    #[prost(bool, tag = 5)]
+    pub is_learner: bool,
 }

@@ -9,5 +9,6 @@ mod identity;
 mod members;
 mod messages;
 mod routing;
+mod state;
 
 pub(crate) use client::{Client, reserved_part};

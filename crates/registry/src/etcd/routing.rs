@@ -23,11 +23,12 @@ use super::connection::Connection;
 use super::faults::{Handling, handling, unreachable};
 use super::identity::Identity;
 use super::messages::{Range, Txn, TxnReply};
+use super::state::{Member, State};
 use crate::tuning::{
-    FOREIGN_RECHECK, KEEP_ALIVE, LATE_AFTER, MEMBER_PROBE_WAIT, RECOUNT_PAUSE, REQUEST_TIMEOUT, SEARCH_PAUSE,
-    STAY_MARGIN, retry_pause,
+    FOREIGN_RECHECK, KEEP_ALIVE, LATE_AFTER, MEMBER_PROBE_WAIT, RECOUNT_INTERVAL, RECOUNT_PAUSE,
+    REQUEST_TIMEOUT, SEARCH_PAUSE, STAY_MARGIN, retry_pause,
 };
-use crate::{Incarnation, Membership, RegistryFault, RegistryFaultKind, Session};
+use crate::{Incarnation, MemberId, Membership, RegistryFault, RegistryFaultKind, Session};
 
 pub struct Router {
     pub env: Env,
@@ -45,109 +46,13 @@ pub struct Route {
     pub connection: Connection,
     pub session: Session,
     pub term: u64,
-    member: usize,
-}
-
-struct State {
-    /// First those that the process was told of, and then any others that etcd has listed.
-    members: Vec<Member>,
-    named: usize,
-    /// The others in the latest list.
-    discovered: Vec<Address>,
-    /// The id of the first etcd cluster that has served this process.
-    pinned: Option<u64>,
-    route: Option<Route>,
-    searching_since: Option<Instant>,
-    connections_ended: u64,
-}
-
-struct Member {
-    address: Address,
-    connection: Option<Connection>,
-    /// What last answered there.
-    identity: Option<Identity>,
-    /// What it last met, if it has not answered since.
-    fault: Option<RegistryFault>,
-}
-
-impl Member {
-    fn at(address: Address) -> Self {
-        Self { address, connection: None, identity: None, fault: None }
-    }
+    pub member: usize,
 }
 
 struct Pace {
     last_answer: Instant,
     /// What a read and a write have been taking.
     usual: [Duration; 2],
-}
-
-impl State {
-    fn require_registry(&self, index: usize) -> Result<(), RegistryFault> {
-        self.members[index]
-            .identity
-            .as_ref()
-            .map_or(Ok(()), |it| it.require_registry(self.named(), self.pinned))
-    }
-
-    fn named(&self) -> impl ExactSizeIterator<Item = (&Address, Option<&Identity>)> {
-        self.members[..self.named].iter().map(|member| (&member.address, member.identity.as_ref()))
-    }
-
-    fn is_wanted(&self, index: usize) -> bool {
-        index < self.named || self.discovered.contains(&self.members[index].address)
-    }
-
-    /// If the member has another name for itself than this process has, its names for the others may not work here either.
-    fn discover_members(&mut self, index: usize) {
-        let Member { address, identity, .. } = &self.members[index];
-        let trusted = identity.as_ref().filter(|it| it.advertises(address) && self.usable(index).is_some());
-        let Some(identity) = trusted else { return };
-        self.discovered = identity.unnamed_members(self.named());
-        for address in &self.discovered {
-            if self.members.iter().all(|it| it.address != *address) {
-                self.members.push(Member::at(address.clone()));
-            }
-        }
-    }
-
-    /// One for each member, though it may answer at several addresses.
-    fn connections(&self) -> impl Iterator<Item = (&Connection, &Identity)> {
-        let mut seen = BTreeSet::new();
-        let usable =
-            (0..self.members.len()).filter_map(|it| self.usable(it).zip(self.members[it].identity.as_ref()));
-        usable.filter(move |(_, identity)| seen.insert(identity.member))
-    }
-
-    /// Nothing else would tell of a missing member's successor.
-    fn lacks_a_member(&self) -> bool {
-        let listed = self.connections().map(|(_, identity)| identity.members.len());
-        self.connections().count() < listed.fold(self.named, usize::max)
-    }
-
-    /// The connection to a member, if there is one and the member is the registry's.
-    fn usable(&self, index: usize) -> Option<&Connection> {
-        self.members[index].connection.as_ref().filter(|_| self.require_registry(index).is_ok())
-    }
-
-    fn is_usable(&self, index: usize, connection: &Connection) -> bool {
-        self.usable(index).is_some_and(|present| present.incarnation == connection.incarnation)
-    }
-
-    fn do_lists_differ(&self) -> bool {
-        let usable = (0..self.members.len()).filter(|index| self.usable(*index).is_some());
-        let lists = usable.filter_map(|index| Some(&self.members[index].identity.as_ref()?.members));
-        BTreeSet::from_iter(lists).len() > 1
-    }
-
-    fn faults(&self) -> Vec<(Address, RegistryFault)> {
-        let wanted = self.members.iter().enumerate().filter(|(index, _)| self.is_wanted(*index));
-        let faults = wanted.filter_map(|(index, member)| {
-            let foreign = member.connection.as_ref().and_then(|_| self.require_registry(index).err());
-            Some((member.address.clone(), foreign.or_else(|| member.fault.clone())?))
-        });
-        faults.collect()
-    }
 }
 
 impl Router {
@@ -233,40 +138,49 @@ impl Router {
         self.state.borrow().faults()
     }
 
+    pub fn connected_members(&self) -> Vec<MemberId> {
+        self.state.borrow().connections().map(|(_, identity)| identity.member).collect()
+    }
+
     /// A member that is not in use answers pings even if it has lost its peers, so only a probe shows that it counts.
     pub async fn probe_members(&self) -> Membership {
-        let probe = async |index: usize| {
-            let ask = async {
-                let connection = self.state.borrow().usable(index).cloned();
-                let connection = connection.ok_or_else(|| unreachable("not connected".to_string()))?;
-                let (identity, reply) = futures::join!(connection.identify(), connection.run(&self.probe));
-                term_if_served(reply).and(identity)
+        let (mut found, mut size, mut asked) = (Membership::default(), None, BTreeSet::new());
+        // The answers may tell of further members.
+        loop {
+            let new = {
+                let state = self.state.borrow();
+                let new = (0..state.members.len()).filter(|it| state.is_wanted(*it) && asked.insert(*it));
+                Vec::from_iter(new.map(|index| (index, state.members[index].address.clone())))
             };
-            let silent = || Err(unreachable(format!("silent for {MEMBER_PROBE_WAIT:?}")));
-            self.env.timeout(MEMBER_PROBE_WAIT, ask).await.unwrap_or_else(silent)
-        };
-        let (indexes, addresses): (Vec<_>, Vec<_>) = {
-            let state = self.state.borrow();
-            state
-                .members
-                .iter()
-                .map(|it| it.address.clone())
-                .enumerate()
-                .filter(|it| state.is_wanted(it.0))
-                .unzip()
-        };
-        let answers = join_all(indexes.into_iter().map(probe)).await;
-        let (mut found, mut ids, mut size) = (Membership::default(), BTreeSet::new(), None);
-        for (address, answer) in addresses.iter().cloned().zip(answers) {
-            match answer {
-                Ok(identity) => {
-                    size = size.max(Some(identity.members.len()));
-                    found.serving.extend(ids.insert(identity.member).then_some(address));
+            if new.is_empty() {
+                return Membership { size: size.unwrap_or(asked.len()), ..found };
+            }
+            let answers = join_all(new.iter().map(|(index, _)| self.probe_member(*index))).await;
+            for ((_, address), answer) in new.into_iter().zip(answers) {
+                match answer {
+                    Ok(identity) => {
+                        size = size.max(Some(identity.members.len()));
+                        found.serving.entry(identity.member).or_insert(address);
+                    }
+                    Err(fault) => found.faults.push((address, fault)),
                 }
-                Err(fault) => found.faults.push((address, fault)),
             }
         }
-        Membership { size: size.unwrap_or(addresses.len()), ..found }
+    }
+
+    async fn probe_member(&self, index: usize) -> Result<Identity, RegistryFault> {
+        let ask = async {
+            let once_tried = |state: &State| {
+                let Member { connection, fault, .. } = &state.members[index];
+                (connection.is_some() || fault.is_some()).then(|| state.usable(index).cloned())
+            };
+            let connection = self.wait_for(once_tried).await.ok_or_else(|| unreachable("not connected"))?;
+            let (identity, reply) =
+                futures::join!(self.recount(index, &connection), connection.run(&self.probe));
+            term_if_served(reply).and(identity)
+        };
+        let silent = || Err(unreachable(format!("silent for {MEMBER_PROBE_WAIT:?}")));
+        self.env.timeout(MEMBER_PROBE_WAIT, ask).await.unwrap_or_else(silent)
     }
 
     pub fn late_after(&self, txn: &Txn) -> Duration {
@@ -316,8 +230,8 @@ impl Router {
                 (None, Some(_)) => tracing::info!("etcd at {address} answers again"),
                 _ => {}
             }
-            *known = fault;
-            false
+            // A probe may be waiting for the first try.
+            std::mem::replace(known, fault).is_none() && known.is_some()
         });
     }
 
@@ -329,7 +243,12 @@ impl Router {
             self.wait_for(|state| state.is_wanted(index).then_some(())).await;
             let open = async {
                 let connection = Connection::open(&self.env, &address).await?;
-                self.identify(index, &connection).await.map(|()| connection)
+                let identity = connection.identify().await?;
+                self.state.send_modify(|state| {
+                    state.members[index].connection = Some(connection.clone());
+                    state.learn(index, identity);
+                });
+                Ok(connection)
             };
             let opened = self.env.now();
             let fault = match self.within_timeout(open).await {
@@ -348,6 +267,7 @@ impl Router {
                 Err(fault) => fault,
             };
             self.state.send_modify(|state| {
+                state.members[index].is_admitted = false;
                 state.connections_ended += u64::from(state.members[index].connection.take().is_some())
             });
             self.set_fault(index, Some(fault));
@@ -355,14 +275,19 @@ impl Router {
         }
     }
 
-    async fn identify(&self, index: usize, connection: &Connection) -> Result<(), RegistryFault> {
+    /// Asks a member for its list again.
+    async fn recount(&self, index: usize, connection: &Connection) -> Result<Identity, RegistryFault> {
         let identity = connection.identify().await?;
         self.state.send_modify(|state| {
-            let member = &mut state.members[index];
-            (member.connection, member.identity) = (Some(connection.clone()), Some(identity));
-            state.discover_members(index);
+            if state.members[index]
+                .connection
+                .as_ref()
+                .is_some_and(|it| it.incarnation == connection.incarnation)
+            {
+                state.learn(index, identity.clone());
+            }
         });
-        Ok(())
+        Ok(identity)
     }
 
     /// A member may seem foreign only until others have answered, or until they have been added to its cluster.
@@ -375,24 +300,28 @@ impl Router {
             }
             let fault = self.state.borrow().require_registry(index).err();
             self.set_fault(index, fault);
-            self.within_timeout(self.identify(index, connection)).await.ok();
+            self.within_timeout(self.recount(index, connection)).await.ok();
         }
     }
 
     /// Members may be added, removed or replaced, which changes which are most. The signs of that are an election, the end
     /// of a connection, and a member that gives another list. While one is missing, the member in use is asked too.
+    /// An addition has no sign, so that member is also asked now and then.
     async fn recount_after_changes(&self, index: usize, connection: &Connection) -> Infallible {
         let signs = |state: &State| Some((state.route.as_ref()?.term, state.connections_ended));
-        let is_in_doubt = |state: &State| {
-            state.do_lists_differ()
-                || (state.route.as_ref().is_some_and(|it| it.member == index) && state.lacks_a_member())
-        };
+        let is_in_use = |state: &State| state.route.as_ref().is_some_and(|it| it.member == index);
+        let is_in_doubt =
+            |state: &State| state.do_lists_differ() || (is_in_use(state) && state.lacks_a_member());
         let mut counted_at = self.wait_for(signs).await;
         loop {
-            let now = self
-                .wait_for(|state| signs(state).filter(|it| *it != counted_at || is_in_doubt(state)))
-                .await;
-            if self.within_timeout(self.identify(index, connection)).await.is_ok() {
+            let sign =
+                self.wait_for(|state| signs(state).filter(|it| *it != counted_at || is_in_doubt(state)));
+            let now = match self.env.timeout(RECOUNT_INTERVAL, sign).await {
+                Some(now) => now,
+                None if is_in_use(&self.state.borrow()) => counted_at,
+                None => continue,
+            };
+            if self.within_timeout(self.recount(index, connection)).await.is_ok() {
                 counted_at = now;
             }
             let election = self.wait_for(|state| signs(state).filter(|(term, _)| *term != now.0));
@@ -462,15 +391,21 @@ impl Router {
             answer =
                 self.env.timeout(answer.took + STAY_MARGIN, own.next()).await.flatten().unwrap_or(answer);
         }
-        let Answer { member, connection, cluster, term, .. } = answer;
+        let Answer { member, connection, identity, term, .. } = answer;
         let session = self.state.borrow().route.as_ref().map_or(Session(0), |last| {
             Session(last.session.0 + u64::from(last.connection.incarnation != connection.incarnation))
         });
         let route = Route { connection, session, term, member };
         self.pace.lock().last_answer = self.env.now();
         self.state.send_modify(|state| {
-            assert_eq!(*state.pinned.get_or_insert(cluster), cluster, "a process uses one etcd cluster");
+            let found = identity.pin(state.called());
+            assert_eq!(
+                state.pinned.get_or_insert(found).cluster,
+                identity.cluster,
+                "a process uses one etcd cluster"
+            );
             (state.route, state.searching_since) = (Some(route.clone()), None);
+            state.follow_member_in_use();
             // The others are not asked any further, so what they said in the same trouble would never be taken back.
             let connected = state.members.iter_mut().filter(|member| member.connection.is_some());
             connected
@@ -482,15 +417,13 @@ impl Router {
     async fn await_answer(&self, member: usize) -> Answer {
         let began = self.env.now();
         loop {
-            let find = |it: &State| {
-                Some((it.usable(member)?.clone(), it.members[member].identity.as_ref()?.cluster))
-            };
-            let (connection, cluster) = self.wait_for(find).await;
+            let find = |it: &State| Some((it.usable(member)?.clone(), it.members[member].identity.clone()?));
+            let (connection, identity) = self.wait_for(find).await;
             let sent = self.env.now();
             let outcome = term_if_served(self.within_timeout(connection.run(&self.probe)).await);
             self.set_fault(member, outcome.clone().err());
             if let Ok(term) = outcome {
-                return Answer { member, connection, cluster, term, took: self.env.now() - sent };
+                return Answer { member, connection, identity, term, took: self.env.now() - sent };
             }
             self.pause(began).await;
         }
@@ -500,7 +433,7 @@ impl Router {
 struct Answer {
     member: usize,
     connection: Connection,
-    cluster: u64,
+    identity: Identity,
     term: u64,
     took: Duration,
 }

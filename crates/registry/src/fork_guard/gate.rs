@@ -18,8 +18,8 @@ use tokio::sync::Notify;
 
 use crate::tuning::REQUEST_TIMEOUT;
 use crate::{
-    Backend, Incarnation, Listing, Membership, RegistryFault, RegistryHealth, Revision, Session, Swap,
-    Update, Versioned,
+    Backend, Incarnation, Listing, MemberId, Membership, RegistryFault, RegistryHealth, Revision, Session,
+    Swap, Update, Versioned,
 };
 
 /// Several times as many as can last at once. One that is forgotten is only checked again.
@@ -233,6 +233,10 @@ impl Backend for Gate {
 
     async fn probe_members(&self) -> Membership {
         self.inner.probe_members().await
+    }
+
+    fn connected_members(&self) -> Vec<MemberId> {
+        self.inner.connected_members()
     }
 
     fn begun_incarnations(&self) -> Vec<Incarnation> {

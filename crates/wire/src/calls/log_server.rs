@@ -31,6 +31,7 @@ crate::service! {
         20: GetUnbrokenSince -> Option<OwnerEpoch>,
         21: SetUnbrokenSince -> (),
         22: FindNonce -> NonceSearch,
+        23: GetRegistryFault -> Option<String>,
         30: AwaitScrub -> bool,
         40: KeepLog -> Kept,
         41: GetKeeperStatus -> Option<KeeperStatus>,
@@ -404,6 +405,10 @@ pub struct WaitId(pub u64);
 /// It soon replies whether that has ended. It then no longer holds what was damaged.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct AwaitScrub(pub WaitId);
+
+/// Why the server lacks the registry, if it does. It answers from what it has seen, and asks the registry nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRegistryFault;
 
 /// For an operator: caps the rate at which a server writes its journal, until it restarts. Reads are not capped.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -118,6 +118,8 @@ pub struct Assign {
     pub version: u64,
     /// The hosts that are up, but for those that are drained, in the order of their names.
     pub hosts: Vec<Assignment>,
+    /// Any other host that is left out has been declared down, or removed.
+    pub drained: BTreeSet<NodeName>,
     /// Only these may be given a first ledger. Clients are not told of them, and they get no orders, until they have begun.
     pub new_containers: BTreeSet<ContainerId>,
     /// Logs use these only for want of others.
@@ -125,6 +127,17 @@ pub struct Assign {
     pub voucher_key: VoucherKey,
     /// There are none without security.
     pub master_keys: MasterKeys,
+}
+
+impl Assign {
+    pub fn why_left_out(&self, host: &NodeName) -> Option<&'static str> {
+        let why = if self.drained.contains(host) {
+            "it is drained"
+        } else {
+            "it has been declared down, or removed"
+        };
+        self.hosts.iter().all(|it| it.host != *host).then_some(why)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,6 +188,8 @@ pub struct HostReport {
     /// For its takeovers that wait for proof of where the log ends, and where it has been the successor for a while.
     pub reach: BTreeMap<ContainerId, Reach>,
     pub lacks_registry: bool,
+    /// Those that it is connected to.
+    pub registry_members: Vec<super::registry::MemberId>,
     /// What it finds wrong with long-term storage and the registry.
     pub outages: Vec<super::control::Problem>,
     /// Each is one of its containers, with another that holds pieces for it and has not answered the last pull.

@@ -92,6 +92,9 @@ pub struct CountWrites {
     pub prefix: String,
 }
 
+/// The registry's own id for one of its members, which is the same whatever name a process calls that by.
+pub type MemberId = u64;
+
 /// The registry as one process finds it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RegistryHealth {

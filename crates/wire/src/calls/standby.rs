@@ -4,12 +4,13 @@ use anabranch_model::{Address, NodeName, OwnerEpoch};
 use serde::{Deserialize, Serialize};
 
 use super::health::Reach;
+use super::registry::MemberId;
 use crate::pressure::BeaconKey;
 
 crate::service! {
     StandbyCall = 7 {
         1: Follow -> LeaderStatus,
-        2: CanTakeOver -> bool,
+        2: CanTakeOver -> Option<Vec<MemberId>>,
         3: Vacate -> bool,
     }
 }
@@ -23,7 +24,8 @@ pub struct Follow {
     pub beacon_key: BeaconKey,
 }
 
-/// Whether this controller reaches all that it would need in order to lead.
+/// Whether this controller reaches all that it would need in order to lead. If so, it gives the members of the registry
+/// that it is connected to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CanTakeOver;
 

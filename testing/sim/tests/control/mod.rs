@@ -18,5 +18,6 @@ mod registry;
 mod reserve;
 mod survival;
 mod trial;
+mod truthful_status;
 mod verdicts;
 mod waits;

@@ -458,8 +458,7 @@ impl ContainerPlacer {
         seat: &ContainerAssignment,
         placement: &'a Placement,
     ) -> impl Iterator<Item = &'a NodeName> {
-        let is_able = |host: &NodeName| self.is_in_touch(host) && !self.contacts[host].lacks_registry;
-        placement.hosts.keys().filter(move |&host| *host != seat.host && is_able(host))
+        placement.hosts.keys().filter(move |&host| *host != seat.host && self.can_take_over(host))
     }
 
     /// The host to try for a takeover that is stuck. Nothing is known of why, so any host may be the one that can finish it.
