@@ -126,7 +126,7 @@ mutants:
 
 # Records the formats that have changed in formats/unreleased, and checks that the last release's data can still be read.
 # CRATES may name only those whose types have changed.
-CRATES = backup container-state controller fingerprint ledger log-server registry wire
+CRATES = backup container-state controller fingerprint kafka ledger log-server registry wire
 formats:
 	REFRESH_FORMATS=1 cargo test $(CRATES:%=-p anabranch-%) --lib --no-fail-fast --quiet formats_
 

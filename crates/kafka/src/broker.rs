@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 
 use crate::brokers::Brokers;
 use crate::cached::Cached;
+use crate::coordinators::Coordinators;
 use crate::memory::Memory;
 use crate::partition::Partitions;
 use crate::topics::Topics;
@@ -43,6 +44,7 @@ pub(crate) struct Broker {
     pub brokers: Cached<Brokers>,
     pub topics: Topics,
     pub partitions: Partitions,
+    pub coordinators: Coordinators,
 }
 
 /// It fails only in a secure cluster, where a listener that knows no SASL would let anyone in with a node's rights.
@@ -52,7 +54,8 @@ pub async fn run(env: Env, mut listener: Box<dyn Listener>, settings: Settings) 
             "the Kafka listener cannot check tokens, so a secure cluster has none".into(),
         ));
     }
-    let broker = Arc::new(Broker::connect(&env, settings).await);
+    let broker = Broker::connect(&env, settings).await;
+    let _takeovers = env.spawn(broker.clone().take_up_shards());
     let _tasks = (env.spawn(retention::run(broker.clone())), env.spawn(broker.clone().drop_what_is_idle()));
     // The host's other nodes must still find descriptors, of which they have twice this share in reserve.
     let most = (broker.settings.memory_bytes / 2 / MEMORY_BYTES_PER_CONNECTION)
@@ -78,7 +81,7 @@ pub async fn run(env: Env, mut listener: Box<dyn Listener>, settings: Settings) 
 }
 
 impl Broker {
-    async fn connect(env: &Env, settings: Settings) -> Self {
+    async fn connect(env: &Env, settings: Settings) -> Arc<Self> {
         let chosen = anabranch_client::Settings {
             datagrams: false,
             call_deadline: Some(CALL_DEADLINE),
@@ -92,14 +95,22 @@ impl Broker {
                 Err(_) => backoff.wait(env).await,
             }
         };
-        Self {
+        Arc::new_cyclic(|broker| Self {
             env: env.clone(),
             memory: Memory::new(settings.memory_bytes),
             brokers: Brokers::cached(env, &client, &settings),
             topics: Topics::new(env, &client),
             partitions: Partitions::new(env, &client, settings.memory_bytes),
+            coordinators: Coordinators::new(env, &client, broker.clone()),
             client,
             settings,
+        })
+    }
+
+    async fn take_up_shards(self: Arc<Self>) {
+        loop {
+            self.env.sleep_roughly(self.settings.upkeep_interval).await;
+            self.coordinators.keep_up().await;
         }
     }
 

@@ -87,6 +87,11 @@ impl Brokers {
         self.owners.get(&container).copied().unwrap_or_else(|| self.chosen_for(&container.0.to_le_bytes()).id)
     }
 
+    /// One that [`Brokers::leader`] has named.
+    pub fn node(&self, id: BrokerId) -> &Node {
+        self.nodes.iter().find(|node| node.id == id).expect("every leader is listed")
+    }
+
     /// For work that any one listener can do.
     pub fn chosen_for(&self, name: &[u8]) -> &Node {
         &self.nodes[Checksum::of(name).0 as usize % self.nodes.len()]

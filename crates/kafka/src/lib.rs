@@ -9,6 +9,7 @@
 //! | `api` | one file for each of Kafka's calls. Every request passes through `api::take` |
 //! | `brokers`, `topics` | what is known of the cluster, which may be a little old |
 //! | `partition` | counts a partition's records, and stores each producer's batch once |
+//! | `coordinators` | the fenced log that keeps groups and transactional ids |
 //! | `retention` | tells the controller the offsets at which expired records end |
 
 mod api;
@@ -16,8 +17,14 @@ mod broker;
 mod brokers;
 mod cached;
 mod connection;
+#[allow(dead_code, unused_imports, reason = "groups and transactions are about to use it")]
+mod coordinators;
 mod failure;
+#[cfg(test)]
+mod fingerprint;
+mod groups;
 mod memory;
+mod own_streams;
 mod partition;
 mod request;
 mod retention;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anabranch_client::{Client, Stream, TopicDescription};
 use anabranch_model::{Error, Place, Result, Retention, StreamName, StreamSettings};
 use anabranch_platform::Env;
-use anabranch_records::Partition;
+use anabranch_records::{COORDINATORS_STREAM, Partition};
 use futures::FutureExt;
 use kafka_protocol::ResponseError as Code;
 use parking_lot::Mutex;
@@ -118,7 +118,9 @@ fn not_opened(error: Error) -> Failure {
 pub fn parse_name(name: &str) -> Outcome<StreamName> {
     let invalid = |why: &dyn ToString| Failure::new(Code::InvalidTopicException, why.to_string());
     match name.parse::<StreamName>().map_err(|error| invalid(&error))? {
-        name if name.as_changelog().is_some() || name.as_str() == CHECKPOINTS_STREAM => {
+        name if name.as_changelog().is_some()
+            || [CHECKPOINTS_STREAM, COORDINATORS_STREAM].contains(&name.as_str()) =>
+        {
             Err(invalid(&format!("the name {name} is kept for the store's own use")))
         }
         name => Ok(name),

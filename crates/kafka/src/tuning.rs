@@ -81,3 +81,21 @@ pub const MEMORY_BYTES_PER_PRODUCER: usize = 200;
 /// Retention gives up on a topic, for this round, if it cannot be read for so long.
 pub const RETENTION_PATIENCE: Duration = Duration::from_secs(30);
 pub const RETENTION_BUFFER_BYTES: u32 = 8 << 20;
+
+/// Of the coordinators' log when it is made. So many hosts can share the coordinators' work, until it is scaled.
+pub const COORDINATOR_SEGMENTS: u32 = 8;
+/// A coordinator that is further behind than this replays the log. Until then, each takeover reads them.
+pub const COORDINATOR_TOMBSTONES_KEPT_FOR: Duration = Duration::from_secs(600);
+/// A request waits so long for its shard to be loaded, and is then told to ask again.
+pub const LOAD_PATIENCE: Duration = Duration::from_secs(2);
+pub const SHARD_READ_BUFFER_BYTES: u32 = 1 << 20;
+/// The most that one write may change, and that may be waiting for a shard's log before requests are turned away.
+pub const MAX_SHARD_APPEND_BYTES: usize = 4 << 20;
+/// A shard takes no more rows or members once it has one part in so many of the listener's memory. So even a listener
+/// that is left with every shard can hold them.
+pub const SHARD_MEMORY_SHARE: usize = 32;
+/// The same for all of a listener's shards together.
+pub const COORDINATORS_MEMORY_SHARE: usize = 4;
+/// Neither limit is lower than this.
+pub const LEAST_SHARD_BYTES: usize = 1 << 20;
+pub const MEMORY_BYTES_PER_ROW: usize = 192;

@@ -27,6 +27,10 @@ pub const REGISTRY_FILE: Format = Format::new("registry-file", "the embedded reg
 pub const CUT: Format = Format::new("cut", "a cut or a position", 2);
 /// The names of a backup's files, its index and its attachments.
 pub const BACKUP: Format = Format::new("backup", "a backup", 3);
+/// The rows in which Kafka's listeners keep groups and transactional ids.
+pub const COORDINATORS_LOG: Format = Format::new("coordinators-log", "the log of Kafka's coordinators", 1);
+/// Those in any other version are counted again.
+pub const CHECKPOINTS: Format = Format::new("checkpoints", "a Kafka partition's checkpoints", 1);
 
 /// What a cluster keeps beside its registry, which notes these versions when it is first used. So a node of another
 /// build stops before it has taken over a log, or changed anything else.

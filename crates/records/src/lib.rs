@@ -5,6 +5,7 @@
 
 mod batch;
 mod codec;
+mod compaction;
 mod partition;
 mod record;
 mod stored;
@@ -13,6 +14,7 @@ mod tests;
 
 pub use batch::{Batch, Flaw, MAX_BATCH_BYTES, Producer};
 pub use codec::MAX_UNPACKED_BYTES;
+pub use compaction::{COORDINATORS_STREAM, ROW_HEADER, subkey_in};
 pub use partition::{MAX_PARTITIONS, Partition};
 pub use record::{Record, RecordHeaders, Records};
 pub use stored::{StoredBatch, place};

@@ -6,6 +6,7 @@ use anabranch_model::{Error, Event, KeyRange, Result, Segment};
 use anabranch_wire::calls::events::{
     Append, ChainEnd, Chained, GetChainEnd, MAX_CALL_ITEMS, Outcome, Source, Write,
 };
+use bytes::Bytes;
 use futures::future::join_all;
 
 use super::SegmentMapCache;
@@ -62,25 +63,42 @@ impl Chain {
             (bytes, count) = if has_room { (bytes, count) } else { (0, 0) };
             has_room
         };
-        let calls = join_all(events.chunk_by(is_in_same_call).map(|events| self.call(segment, events)));
+        let append = |&ChainedEvent { previous, link, is_urgent, ref event }: &ChainedEvent| {
+            (Chained { chain: self.number, previous, link, is_urgent }, event.encoded().clone())
+        };
+        let call = |events: &[ChainedEvent]| self.call(segment, events.iter().map(append).collect());
+        let calls = join_all(events.chunk_by(is_in_same_call).map(call));
         async { calls.await.concat() }
+    }
+
+    /// One urgent append, of which all the events are stored or none. Gives whether this copy of it was.
+    pub async fn append_together(
+        &self,
+        segment: Segment,
+        previous: u64,
+        link: u64,
+        events: &[Event],
+    ) -> Result<bool> {
+        let body = Vec::from_iter(events.iter().map(|event| &event.encoded()[..])).concat();
+        let chained = Chained { chain: self.number, previous, link, is_urgent: true };
+        self.call(segment, vec![(chained, body.into())]).await.remove(0)
     }
 
     fn call(
         &self,
         segment: Segment,
-        events: &[ChainedEvent],
+        events: Vec<(Chained, Bytes)>,
     ) -> impl Future<Output = Vec<Result<bool>>> + use<> {
         let (hosts, count) = (self.map_cache.hosts.clone(), events.len());
-        let append = |&ChainedEvent { previous, link, is_urgent, ref event }: &ChainedEvent| Append {
+        let append = |(chained, bytes): &(Chained, Bytes)| Append {
             container: segment.container,
             segment: segment.id,
-            bytes: event.encoded().len() as u32,
-            source: Source::Chained(Chained { chain: self.number, previous, link, is_urgent }),
+            bytes: bytes.len() as u32,
+            source: Source::Chained(*chained),
             caller: Default::default(),
         };
         let (sent_at, body) =
-            (hosts.env.now(), Vec::from_iter(events.iter().map(|it| it.event.encoded().clone())));
+            (hosts.env.now(), Vec::from_iter(events.iter().map(|(_, bytes)| bytes.clone())));
         let sent = hosts.route(Need::Owner(segment.container)).map(|route| {
             let appends = events.iter().map(append).collect();
             let write = Write { no_relay: route.direct, from_relay: false, max_defer_ms: 0, appends };

@@ -147,7 +147,7 @@ impl Job {
         if written.is_none() {
             let survivors = {
                 let _turn = keys.acquire().await;
-                Survivors::find(self.env(), || self.input(), *max_keys).await?
+                Survivors::find(self.env(), &self.name, || self.input(), *max_keys).await?
             };
             *written = Some(self.write(&survivors).await?);
             self.env().count("compacted_part_written");

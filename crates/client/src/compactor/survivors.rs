@@ -3,7 +3,7 @@
 //! A key is known by a 128-bit hash under a secret of this search, so no writer can make two keys collide. If there are
 //! too many, the input is read once for each slice of the hashes.
 
-use anabranch_model::Result;
+use anabranch_model::{Result, StreamName};
 use anabranch_platform::Env;
 use rustc_hash::FxHashMap;
 use siphasher::sip128::SipHasher13;
@@ -18,8 +18,14 @@ pub struct Survivors {
 }
 
 impl Survivors {
-    pub async fn find(env: &Env, input: impl Fn() -> Input, max_keys: usize) -> Result<Self> {
+    pub async fn find(
+        env: &Env,
+        stream: &StreamName,
+        input: impl Fn() -> Input,
+        max_keys: usize,
+    ) -> Result<Self> {
         let hasher = SipHasher13::new_with_keys(env.secret(), env.secret());
+        let subkey = anabranch_records::subkey_in(stream);
         let (mut survivors, mut latest) = (Self::default(), FxHashMap::default());
         let (mut first, mut width) = (0u64, u64::MAX);
         loop {
@@ -27,7 +33,10 @@ impl Survivors {
             let is_in_slice = move |hash: u64, width| hash.checked_sub(first).is_some_and(|it| it <= width);
             while let Some(events) = input.next().await? {
                 for event in events {
-                    let hash = hasher.hash(event.key()).as_u64();
+                    let hash = match subkey(&event) {
+                        [] => hasher.hash(event.key()).as_u64(),
+                        subkey => hasher.hash(&[event.key(), subkey].concat()).as_u64(),
+                    };
                     if is_in_slice(hash.0, width) {
                         latest.insert(hash, number);
                     }

@@ -26,6 +26,8 @@ pub use self::counter::Checkpoint;
 use self::log::Log;
 pub use self::pipeline::Submission;
 pub use self::saved::CHECKPOINTS_STREAM;
+#[cfg(test)]
+pub use self::saved::Saved;
 use self::saved::SavedCounts;
 use crate::topics::Topic;
 use crate::tuning::*;

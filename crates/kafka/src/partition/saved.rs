@@ -4,7 +4,7 @@
 //! is missing, cannot be read or is in another format is done without.
 
 use anabranch_client::{Client, Stream, Writer};
-use anabranch_model::{Compaction, Error, Event, Position, Result, StreamName, Timestamp, codec};
+use anabranch_model::{Compaction, Event, Position, Result, StreamName, Timestamp, codec, formats};
 use anabranch_platform::{Backoff, Env};
 use anabranch_records::Partition;
 use bytes::BytesMut;
@@ -14,11 +14,11 @@ use tokio::sync::Mutex;
 use super::counter::Checkpoint;
 use super::log::{Log, Stretch};
 use super::producers::Producers;
+use crate::own_streams;
 
 /// It is made when a partition first has something to save.
 pub const CHECKPOINTS_STREAM: &str = "kafka-listeners.checkpoints";
-/// Raise it with any change to [`Saved`].
-const VERSION: u8 = 1;
+const VERSION: u8 = formats::CHECKPOINTS.version;
 /// A look-up reads through one of them.
 const SEGMENTS: u32 = 8;
 
@@ -89,18 +89,8 @@ impl SavedCounts {
     }
 
     async fn open_or_create(&self) -> Result<Stream> {
-        let stream = match self.client.stream(CHECKPOINTS_STREAM).await {
-            Err(Error::UnknownStream(_)) => {
-                match self.client.create_stream(CHECKPOINTS_STREAM, SEGMENTS, Default::default()).await {
-                    Err(Error::StreamExists(_)) => self.client.stream(CHECKPOINTS_STREAM).await,
-                    created => created,
-                }
-            }
-            opened => opened,
-        }?;
-        if stream.describe().await?.summary.compaction.is_none() {
-            stream.set_compaction(Some(Compaction::default())).await?;
-        }
+        let stream = own_streams::open_or_create(&self.client, CHECKPOINTS_STREAM, SEGMENTS).await?;
+        own_streams::compact(&stream, Compaction::default()).await?;
         Ok(stream)
     }
 

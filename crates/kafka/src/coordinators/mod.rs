@@ -1,0 +1,193 @@
+//! The coordinators' log, which keeps groups and transactional ids in one compacted stream.
+//!
+//! A name belongs to one of the log's *shards*, and the listener beside a shard's segment *coordinates* it. That is only a
+//! hint, as a partition's leader is: a listener serves a shard once it has fenced the last one and replayed the `log`.
+//! The shard's `tables` change only by reading that log, so they always equal a replay.
+
+mod log;
+mod shard;
+mod tables;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, Weak};
+
+use anabranch_client::{Client, Stream};
+use anabranch_model::{Checksum, Compaction, Error, Result, StreamMap};
+use anabranch_platform::{Env, Task};
+use anabranch_records::{COORDINATORS_STREAM, Partition};
+use futures::FutureExt;
+use kafka_protocol::ResponseError as Code;
+use parking_lot::Mutex;
+
+pub use self::shard::{Charge, Shard, Turn};
+#[cfg(test)]
+pub use self::tables::layout;
+pub use self::tables::{Change, Row, Tables};
+use crate::broker::Broker;
+use crate::brokers::{Brokers, Node};
+use crate::cached::Cached;
+use crate::failure::{Failure, Outcome};
+use crate::own_streams;
+use crate::tuning::{COORDINATOR_SEGMENTS, COORDINATOR_TOMBSTONES_KEPT_FOR, LOAD_PATIENCE};
+
+/// Stored entries depend on it, so it can never change.
+const SHARDS: u32 = 32;
+
+/// What a coordinator does unasked. It begins once the shard is loaded, and ends with the tenure.
+async fn duties(_broker: Arc<Broker>, _shard: Arc<Shard>) {}
+
+pub struct Coordinators {
+    broker: Weak<Broker>,
+    log: Cached<Log>,
+    /// The latest tenure of each shard that this listener should coordinate. It may have ended.
+    tenures: Mutex<BTreeMap<Partition, Tenure>>,
+    held_bytes: Arc<AtomicUsize>,
+}
+
+struct Log {
+    stream: Stream,
+    map: Arc<StreamMap>,
+}
+
+struct Tenure {
+    shard: Arc<Shard>,
+    _task: Task,
+}
+
+impl Drop for Tenure {
+    fn drop(&mut self) {
+        self.shard.end();
+    }
+}
+
+fn shard_for(name: &str) -> Partition {
+    Partition::new(Checksum::of(name.as_bytes()).0 % SHARDS, SHARDS).expect("it is below the count")
+}
+
+impl Coordinators {
+    pub fn new(env: &Env, client: &Client, broker: Weak<Broker>) -> Self {
+        let client = client.clone();
+        let log = Cached::new(env, move |last| Log::open(client.clone(), last.is_none()).boxed());
+        Self { broker, log, tenures: Mutex::default(), held_bytes: Arc::default() }
+    }
+
+    /// The listener that should coordinate a group or a transactional id.
+    pub async fn leader_of(&self, name: &str) -> Outcome<Node> {
+        let (log, brokers) = self.view(true).await?;
+        Ok(brokers.node(brokers.leader(&log.map, shard_for(name))).clone())
+    }
+
+    /// The loaded shard that has this name, if this listener coordinates it.
+    pub async fn shard_of(&self, name: &str) -> Outcome<Arc<Shard>> {
+        let number = shard_for(name);
+        let shard = match self.tenure(number, &self.view(false).await?) {
+            Some(shard) => Some(shard),
+            None => self.tenure(number, &self.view(true).await?),
+        };
+        let elsewhere = || Failure::new(Code::NotCoordinator, "another broker is the coordinator");
+        self.loaded(shard.ok_or_else(elsewhere)?).await
+    }
+
+    /// All that this listener coordinates, loaded.
+    pub async fn own_shards(&self) -> Outcome<Vec<Arc<Shard>>> {
+        if matches!(self.log.fresh().await, Err(Error::UnknownStream(_))) {
+            return Ok(Vec::new());
+        }
+        let view = self.view(true).await?;
+        let own = Partition::all(SHARDS).filter_map(|number| self.tenure(number, &view));
+        futures::future::try_join_all(own.map(|shard| self.loaded(shard))).await
+    }
+
+    /// For a transaction that commits [changes](Change::to_event) with its records.
+    pub async fn stream(&self) -> Outcome<Stream> {
+        Ok(self.view(false).await?.0.stream.clone())
+    }
+
+    /// Takes up the shards that have come to this listener, so that their timeouts run although no client asks.
+    ///
+    /// One that another listener has taken over is left until a client does ask. Otherwise two listeners that disagree
+    /// would keep replacing each other.
+    pub async fn keep_up(&self) {
+        let Ok(log) = self.log.fresh().await else { return };
+        let Ok(brokers) = self.broker().brokers.fresh().await else { return };
+        let view = (log, brokers);
+        for number in Partition::all(SHARDS) {
+            let is_replaced = self.tenures.lock().get(&number).is_some_and(|it| it.shard.is_replaced());
+            if !is_replaced || view.1.leader(&view.0.map, number) != view.1.own {
+                self.tenure(number, &view);
+            }
+        }
+    }
+
+    /// Begins one if this listener should have the shard, and ends it if not.
+    fn tenure(&self, number: Partition, (log, brokers): &(Arc<Log>, Arc<Brokers>)) -> Option<Arc<Shard>> {
+        let (mut tenures, is_own) = (self.tenures.lock(), brokers.leader(&log.map, number) == brokers.own);
+        if !is_own || tenures.get(&number).is_some_and(|it| it.shard.has_ended()) {
+            tenures.remove(&number);
+        }
+        is_own.then(|| tenures.entry(number).or_insert_with(|| self.begin(number)).shard.clone())
+    }
+
+    fn begin(&self, number: Partition) -> Tenure {
+        let broker = self.broker();
+        let shard = Arc::new(Shard::new(number, broker.settings.memory_bytes, &self.held_bytes));
+        let (env, own) = (broker.env.clone(), shard.clone());
+        let serve = async move {
+            let follow = async {
+                let log = broker.coordinators.log.fresh().await?;
+                log::follow(&broker.env, &log.stream, &log.map, &own).await
+            };
+            let attend = async {
+                if own.loaded().await.is_ok() {
+                    duties(broker.clone(), own.clone()).await;
+                }
+                own.ended().await;
+            };
+            tokio::select! {
+                biased;
+                Err(error) = follow => tracing::info!(shard = %number, %error, "stopped coordinating"),
+                () = attend => {}
+            }
+            broker.env.count("kafka_coordinator_resigned");
+            own.end();
+        };
+        Tenure { shard, _task: env.spawn(serve) }
+    }
+
+    async fn loaded(&self, shard: Arc<Shard>) -> Outcome<Arc<Shard>> {
+        let loading = || Failure::new(Code::CoordinatorLoadInProgress, "the coordinator is reading its log");
+        let env = self.broker().env.clone();
+        env.timeout(LOAD_PATIENCE, shard.loaded()).await.ok_or_else(loading)?.map(|()| shard)
+    }
+
+    /// The log is made when it is first wanted.
+    async fn view(&self, must_be_fresh: bool) -> Outcome<(Arc<Log>, Arc<Brokers>)> {
+        let broker = self.broker();
+        let find = async {
+            let (log, brokers) = match must_be_fresh {
+                true => tokio::join!(self.log.fresh(), broker.brokers.fresh()),
+                false => tokio::join!(self.log.recent(), broker.brokers.recent()),
+            };
+            let Err(Error::UnknownStream(_)) = log else { return Ok((log?, brokers?)) };
+            own_streams::open_or_create(&broker.client, COORDINATORS_STREAM, COORDINATOR_SEGMENTS).await?;
+            Ok::<_, Error>((self.log.recent().await?, brokers?))
+        };
+        find.await.map_err(|error| Failure::new(Code::CoordinatorNotAvailable, error))
+    }
+
+    fn broker(&self) -> Arc<Broker> {
+        self.broker.upgrade().expect("only the broker leads here")
+    }
+}
+
+impl Log {
+    async fn open(client: Client, is_first: bool) -> Result<Self> {
+        let stream = client.stream(COORDINATORS_STREAM).await?;
+        if is_first {
+            own_streams::compact(&stream, Compaction { keep_tombstones: COORDINATOR_TOMBSTONES_KEPT_FOR })
+                .await?;
+        }
+        Ok(Self { map: stream.known_map(), stream })
+    }
+}

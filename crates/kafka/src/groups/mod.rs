@@ -1,0 +1,5 @@
+//! Consumer groups.
+
+mod rows;
+
+pub use self::rows::{Committed, StoredGroup, StoredMember};
