@@ -85,7 +85,7 @@ That cluster has budgets of 512 KiB, of which the keepers' files take 32, and `b
 
 These are known, and not done:
 
-- [Bug 1601](bugs/1600-snapshots-take-running-servers-names.md#what-is-left) and bug 1831 are open.
+- Bug 1831 is open.
 - If every member of a chosen successor dies before any has it, the sealed set offers it for ever, and declaring them lost does not help.
 - A keeper whose disk hangs cannot be declared lost until it is stopped. Records that outgrow the keepers' files take a folder past its budget.
 - Only a storm of its own has a registry whose members diverge, and it has one log and no hosts. The general storms must end in progress, which a diverged registry need not allow.

@@ -1,6 +1,6 @@
 # Bugs 1600 and 1601: snapshots take the names of log servers that are cut off or paused
 
-Bug 1600 is **fixed**, and bug 1601 is **open**. An independent test of the fix for [bug 1450](1450-namesake-disowns-a-running-server.md) found them, on real processes.
+Both are **fixed**. An independent test of the fix for [bug 1450](1450-namesake-disowns-a-running-server.md) found them, on real processes.
 
 ## How it showed
 
@@ -22,7 +22,26 @@ The tests are `a_snapshot_does_not_take_the_name_of_a_server_that_runs_without_t
 
 A copy's log server does not start while it reaches an original that has no registry. A disk that has lost its end by damage looks like a snapshot, so it too waits for the others, or for `declare-lost`.
 
-## What is left
+## Bug 1601
 
-A snapshot that is as new as its mark, and whose original is silent, looks just like a restart after a power cut. If most of a ledger's servers are replaced so, what the originals stored after their last marks is lost.
-[Keepers](../keepers.md) do not help, since most of their disks are then old too. A start on another address or folder could wait for the operator's word, but so would every copy and move of a whole cluster, and a clone that keeps both would still pass.
+A snapshot that is as new as its mark, and whose original is silent, looked just like a restart after a power cut. An original that has lost etcd makes no marks, so it may have stored any amount since.
+[Keepers](../keepers.md) do not help, since most of their disks are then old too.
+
+The rule is that **a start is a restart only on the last process's own host, once that process has let go of its address.**
+
+- On another host the disk counts as old. The others must vouch for every log, and its lineage ends, so that it cannot vouch for the next snapshot.
+- On the same host it waits while the address is silent. That covers a clone which advertises its original's address.
+- `--moved-from HOST` is the operator's word for a move. It names the old host, so a flag that stays in a unit file, or is cloned with it, does nothing later.
+
+| rejected | why |
+| --- | --- |
+| A refused connection from another host as proof | A firewall refuses too, and a stopped original may have the later disk. |
+| The folder's identity | A snapshot of a block device keeps it, and a copy of a stopped server's files does not. |
+| `declare-lost` as the operator's word | A takeover could end its ledger between the declarations and the starts. |
+| Counting a silent own address as an old disk | Each restart behind a slow name server would use up the one disk that may fail. |
+
+The tests are `snapshots_that_are_as_new_as_their_marks_wait_while_their_servers_are_silent`, `a_snapshot_that_the_others_have_vouched_for_does_not_vouch_for_the_next` and `a_stopped_cluster_moves_to_other_hosts_on_an_operators_word`.
+
+## What no rule can see
+
+A snapshot that has taken over its original's address, so that calls to that address reach it, still passes if it is as new as its mark. That is the loss of a disk, and most copies of an entry must not be lost.

@@ -47,6 +47,7 @@ Their assertions are the same.
 
 - `an_original_that_has_lost_its_registry_still_keeps_a_copy_from_claiming_its_storage` takes the original's registry away once the copy's log servers have started, since [they no longer start](../bugs/1600-snapshots-take-running-servers-names.md#cost) before.
 - The expected failure of bug 1051 passes, and is no longer marked.
+- The log servers of a whole copy, in `running_copy` and the scenario `copies`, start with `moved_from`, as [the runbook now says](../bugs/1600-snapshots-take-running-servers-names.md#bug-1601). Their assertions are the same.
 
 ## Removed
 

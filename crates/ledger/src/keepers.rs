@@ -143,6 +143,7 @@ impl LogClient {
     /// Has most keepers merge `kept` with what they have of `log`, and gives the latest that those have. It takes as long as it must.
     ///
     /// With `believe_after` it goes on without them after two seconds at most, and the log then rests on the registry alone.
+    /// The keepers are not told, since they go on protecting other owners' logs.
     pub(crate) async fn keep(
         &self,
         log: LogId,
@@ -176,11 +177,6 @@ impl LogClient {
             }
             () = gives_up => {
                 self.env.count("keepers_done_without");
-                // Or they would never choose another set, and each new process would wait as long again.
-                let set = self.keepers.set();
-                let peers = set.members.keys().filter_map(|it| self.prompt_peer(it).ok());
-                let calls = join_all(peers.map(|it| it.call(&GetKeeperStatus::GivingUp(set.number))));
-                self.env.spawn(calls).detach();
                 Ok(KeptLog::default())
             }
         }

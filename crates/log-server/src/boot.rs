@@ -7,7 +7,8 @@
 //! A server does not start, and writes nothing, if its disk shows that the registry has gone back in time.
 //! So it is if the disk is from another history of the cluster, since the registry may be the copy's and the disk the original's.
 //! Nor does it start while another of its name is running (`twin`).
-//! If it is not on the disk that it last ran on, or that is behind its mark as a snapshot would be, it first waits until that disk is not needed (`rejoin`).
+//! If it is not on the disk that it last ran on, or may be on a snapshot of that, it first waits until that disk is not needed (`rejoin`).
+//! A disk may be a snapshot if it is behind its mark, or if the server last ran on another host.
 //! If there is no cluster yet, it waits for `anabranch init` (`first_start`).
 
 use std::io;
@@ -32,7 +33,7 @@ use crate::mark::{MarkFile, Noted, StoredMark, is_about};
 use crate::recovery::{Recovered, recover};
 use crate::rejoin::await_clearance;
 use crate::store::Store;
-use crate::twin::require_no_twin;
+use crate::twin::{Predecessor, require_no_twin};
 
 /// Far more than an owner makes while a disk keeps one of its ledgers, and far fewer than lie between two random starts.
 const MAX_ROLLS_APART: u64 = 1 << 20;
@@ -82,9 +83,8 @@ pub async fn boot(
         divide_budget(settings, &manifest, found.bytes, keeper_bytes * u64::from(has_keepers))?;
     cluster.into_iter().try_for_each(|cluster| manifest.assign_to(cluster))?;
     manifest.require_server(&settings.name)?;
-    if let Some(cluster) = cluster {
-        require_no_twin(env, registry, cluster, settings, &manifest, listener).await?;
-    }
+    let start = Start { env, registry, cluster, settings, waiting };
+    let predecessor = start.require_no_twin(&manifest, listener).await?;
     if env.is_secure() {
         // In a secure cluster it calls hosts, to hear of revoked tokens.
         registry.register_own_boot(&settings.name, &settings.address).await?;
@@ -99,7 +99,7 @@ pub async fn boot(
     require_same_history(&mut stored, &manifest, &history)?;
     let is_other_disk = found_mark.is_some_and(|mark| !manifest.boots.contains(&mark.identity.boot));
     if is_other_disk {
-        rejoin(env, registry, cluster, settings, &manifest, listener, waiting).await?;
+        start.rejoin(&manifest, listener, None).await?;
     }
     let marked = found_mark.filter(|mark| is_about(mark, &manifest)).map_or(0, |mark| mark.position);
     let folder = Folder::open(disk.clone()).await.map_err(disk_failed)?;
@@ -107,10 +107,15 @@ pub async fn boot(
     // A namesake that cannot be reached from here may have made another mark meanwhile.
     let mark = registry.get_patiently::<JournalMark>(&settings.name).await?;
     let (journal, latest) = (&recovered.journal, mark.as_ref().map(|it| it.value));
-    if !is_other_disk
-        && latest.is_some_and(|it| is_about(&it, &journal.manifest) && journal.durable().0 < it.position)
-    {
-        rejoin(env, registry, cluster, settings, &journal.manifest, listener, waiting).await?;
+    let is_behind =
+        latest.is_some_and(|it| is_about(&it, &journal.manifest) && journal.durable().0 < it.position);
+    let last_host = match &predecessor {
+        Predecessor::Elsewhere(host) => Some(host.as_str()),
+        Predecessor::Gone => None,
+    };
+    if !is_other_disk && (is_behind || last_host.is_some()) {
+        start.rejoin(&journal.manifest, listener, last_host.filter(|_| !is_behind)).await?;
+        recovered.may_be_old = true;
     }
     let mut logs = Vec::new();
     for (log, Versioned { value: record, .. }) in registry.list_patiently::<LogRecord>().await?.entries {
@@ -156,20 +161,33 @@ pub async fn boot(
     })
 }
 
-/// Waits until the disk that the server last ran on is not needed.
-async fn rejoin(
-    env: &Env,
-    registry: &Registry,
+struct Start<'a> {
+    env: &'a Env,
+    registry: &'a Registry,
     cluster: Option<ClusterId>,
-    settings: &Settings,
-    manifest: &Manifest,
-    listener: &mut dyn Listener,
-    waiting: &(dyn Fn() + Sync),
-) -> Result<()> {
-    let Some(cluster) = cluster else { return Ok(()) };
-    await_clearance(env, registry, cluster, settings, waiting).await?;
-    // A namesake may have returned together with the servers that have vouched for the logs.
-    require_no_twin(env, registry, cluster, settings, manifest, listener).await
+    settings: &'a Settings,
+    waiting: &'a (dyn Fn() + Sync),
+}
+
+impl Start<'_> {
+    async fn require_no_twin(&self, manifest: &Manifest, listener: &mut dyn Listener) -> Result<Predecessor> {
+        let Some(cluster) = self.cluster else { return Ok(Predecessor::Gone) };
+        require_no_twin(self.env, self.registry, cluster, self.settings, manifest, listener, self.waiting)
+            .await
+    }
+
+    /// Waits until the disk that the server last ran on is not needed.
+    async fn rejoin(
+        &self,
+        manifest: &Manifest,
+        listener: &mut dyn Listener,
+        last_host: Option<&str>,
+    ) -> Result<()> {
+        let Some(cluster) = self.cluster else { return Ok(()) };
+        await_clearance(self.env, self.registry, cluster, self.settings, last_host, self.waiting).await?;
+        // A namesake may have returned together with the servers that have vouched for the logs.
+        self.require_no_twin(manifest, listener).await.map(drop)
+    }
 }
 
 /// A later boot of this disk will do too, since one of release 0.2.0 leaves the boot before it out of the history.
@@ -265,7 +283,7 @@ async fn settle_lineage(
         let own_mark = previous.as_ref().filter(|mark| is_about(&mark.value, &journal.manifest));
         recovered.newly_damaged |= own_mark.is_some_and(|mark| position.0 < mark.value.position);
         recovered.damaged |= recovered.newly_damaged;
-        let is_unbroken = own_mark.is_some() && !recovered.newly_damaged;
+        let is_unbroken = own_mark.is_some() && !recovered.newly_damaged && !recovered.may_be_old;
         if recovered.newly_damaged || (previous.is_some() && !is_unbroken) {
             env.count("log_server_lineage_broken");
             tracing::warn!("the disk is damaged, empty or old, so what it lacks will not be believed");

@@ -34,6 +34,8 @@ pub struct Recovered {
     pub damaged: bool,
     /// The damage may have taken something that was stored during the present lineage.
     pub newly_damaged: bool,
+    /// The start has found that the disk may be a snapshot.
+    pub may_be_old: bool,
 }
 
 /// `marked` is how far this disk is known to have been durable.
@@ -72,6 +74,7 @@ pub async fn recover(
     }
     let (damaged, newly_damaged) = (damage_end.is_some(), damage_end > Some(manifest.lineage_from));
     Ok(Recovered {
+        may_be_old: false,
         journal: Journal::resume(manifest, files, newest, env.random()),
         index,
         damaged,

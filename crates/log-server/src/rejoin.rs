@@ -24,11 +24,14 @@ const RPC_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// Returns once the server's last disk is not needed, or is declared lost. Calls `waiting` if that is not at once.
+///
+/// If the only doubt is that the server last ran on another host, that is `last_host`.
 pub async fn await_clearance(
     env: &Env,
     registry: &Registry,
     cluster: ClusterId,
     Settings { name, address, .. }: &Settings,
+    last_host: Option<&str>,
     waiting: &(dyn Fn() + Sync),
 ) -> Result<()> {
     // Or the servers of the cluster that this one was copied from could vouch for the logs.
@@ -38,25 +41,41 @@ pub async fn await_clearance(
     while !is_declared_lost(registry, name).await? {
         let Some(log) = first_log_in_need(registry, &peers, name).await? else { break };
         if last_needed_by.replace(log) != Some(log) {
+            let (doubt, remedy) = match last_host {
+                Some(host) => {
+                    (format!("it last ran on {host}, so its folder may be a snapshot"), if_moved_from(host))
+                }
+                None => (
+                    "its folder is empty, old, or not the one that it last ran on".into(),
+                    format!("If that disk is gone for good, run `{} {name}`", LostDisk::COMMAND),
+                ),
+            };
             let obstacle = format!(
-                "its folder is empty, old, or not the one that it last ran on, and the other log servers cannot vouch \
-                 for log {log}. Start them, and start this one on its own disk. If that disk is gone for good, run `{} \
-                 {name}`",
-                LostDisk::COMMAND
+                "{doubt}, and the other log servers cannot vouch for log {log}. Start them, and start this one on its own \
+                 disk. {remedy}"
             );
-            tracing::warn!("the log server waits, and has written nothing: {obstacle}");
-            env.count("log_server_waited_for_its_disk");
-            let health_report =
-                move || HealthReport { obstacles: vec![obstacle.clone()], ..Default::default() };
-            env.metrics().examine_with(move || Some(health_report()));
-            waiting();
+            report_wait(env, obstacle, waiting);
         }
         env.sleep(RETRY_AFTER).await;
     }
     Ok(())
 }
 
-pub async fn is_declared_lost(registry: &Registry, name: &NodeName) -> Result<bool> {
+pub fn report_wait(env: &Env, obstacle: String, waiting: &(dyn Fn() + Sync)) {
+    tracing::warn!("the log server waits, and has written nothing: {obstacle}");
+    env.count("log_server_waited_for_its_disk");
+    let health_report = move || HealthReport { obstacles: vec![obstacle.clone()], ..Default::default() };
+    env.metrics().examine_with(move || Some(health_report()));
+    waiting();
+}
+
+pub fn if_moved_from(host: &str) -> String {
+    format!(
+        "If that process has stopped, and this is its disk as it then was, start this one with `--moved-from {host}`"
+    )
+}
+
+async fn is_declared_lost(registry: &Registry, name: &NodeName) -> Result<bool> {
     let Some(lost) = registry.get_patiently::<LostDisk>(name).await? else { return Ok(false) };
     let mark = registry.get_patiently::<JournalMark>(name).await?;
     Ok(mark.is_some_and(|mark| mark.value.number == lost.value.mark))

@@ -12,6 +12,8 @@ pub struct Settings {
     pub zone: Option<Zone>,
     /// Where other nodes reach the server.
     pub address: Address,
+    /// An operator's word that the server has stopped on this host, and that the folder is as it then was.
+    pub moved_from: Option<String>,
     /// The most that its folder may hold.
     pub budget_bytes: u64,
     /// Nobody chose the budget, so it is raised to the least that the journal's files need.
@@ -33,6 +35,7 @@ impl Settings {
             machine,
             zone: None,
             address,
+            moved_from: None,
             budget_bytes,
             is_budget_default: false,
             file_bytes: None,

@@ -3,8 +3,12 @@
 //! A start disowns the other's disk, which stops serving. If that befell several at once, each newcomer could count on the
 //! copies of a server that another was just disowning. Neither the disk nor the address tells a restart from a second
 //! server, since a machine can be cloned with its settings. So every start asks.
+//!
+//! Silence is no answer, and a snapshot that is as new as its mark lacks whatever its original has stored since. So a start is
+//! taken for a restart only on the last process's own host, once that process has let go of its address.
 
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use anabranch_model::{Checksum, ClusterId, Error, LogId, Result};
@@ -16,30 +20,59 @@ use anabranch_wire::rpc::{Peer, PeerSettings};
 
 use crate::Settings;
 use crate::journal::{Manifest, Turn};
+use crate::rejoin::{if_moved_from, report_wait};
 
 const RPC_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The last process that had this server's name.
+pub enum Predecessor {
+    /// It has ended, or belongs to the cluster that this one was copied from.
+    Gone,
+    /// It may be running on this other host, or have left a later disk there.
+    Elsewhere(String),
+}
+
+/// Fails if it answers. Calls `waiting` if it is silent on this host, and waits until it is not.
 pub async fn require_no_twin(
     env: &Env,
     registry: &Registry,
     cluster: ClusterId,
-    Settings { name, .. }: &Settings,
+    Settings { name, address, moved_from, .. }: &Settings,
     manifest: &Manifest,
     listener: &mut dyn Listener,
-) -> Result<()> {
+    waiting: &(dyn Fn() + Sync),
+) -> Result<Predecessor> {
     let Some(twin) = registry.get_patiently::<LogServerRecord>(name).await?.map(|it| it.value) else {
-        return Ok(());
+        return Ok(Predecessor::Gone);
     };
-    let settings = PeerSettings { cluster: Some(cluster), rpc_timeout: RPC_TIMEOUT };
+    let settings = PeerSettings { cluster: Some(cluster), rpc_timeout: 2 * RPC_TIMEOUT };
     let anonymous = Peer::new(env, twin.address.clone(), settings).expect_boot(twin.identity.boot).clone();
     let question = GetAcknowledged { log: LogId::Controller, ledger: Default::default() };
-    let answer = tokio::select! {
-        biased;
-        answer = anonymous.call_as_any_node().call(&question) => answer,
-        never = hang_up_on_callers(listener) => match never {},
-    };
-    if answer.is_err() {
-        return Ok(());
+    let (host, mut has_waited) = (twin.address.host(), false);
+    let is_own_disk = manifest.boots.contains(&twin.identity.boot);
+    let is_own_host = host == address.host() || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    loop {
+        let answer = tokio::select! {
+            biased;
+            answer = env.timeout(RPC_TIMEOUT, anonymous.call_as_any_node().call(&question)) => answer,
+            never = hang_up_on_callers(listener) => match never {},
+        };
+        match answer {
+            Some(Ok(_)) => break,
+            _ if moved_from.as_deref() == Some(host) => return Ok(Predecessor::Gone),
+            None if is_own_host && is_own_disk => {}
+            Some(Err(_)) if is_own_host => return Ok(Predecessor::Gone),
+            _ => return Ok(Predecessor::Elsewhere(host.into())),
+        }
+        if !std::mem::replace(&mut has_waited, true) {
+            let obstacle = format!(
+                "its last address, {}, is silent, so its last process may only be paused or cut off. Stop that, or let the \
+                 address lead here. {}",
+                twin.address,
+                if_moved_from(host)
+            );
+            report_wait(env, obstacle, waiting);
+        }
     }
     let refusal = |advice| {
         let at = &twin.address;
@@ -48,7 +81,7 @@ pub async fn require_no_twin(
         ))
     };
     // This disk may be the original's and the registry a copy's, whose logs would truncate what only this disk has.
-    if manifest.next_turn > Turn(1) && !manifest.boots.contains(&twin.identity.boot) {
+    if manifest.next_turn > Turn(1) && !is_own_disk {
         return Err(refusal(
             "This registry may be a copy's. Check where --registry leads, or stop that server first",
         ));
@@ -61,7 +94,7 @@ pub async fn require_no_twin(
     let search = anonymous.call(&question).await;
     let is_still_there = registry.get_patiently::<SessionNonce>(&question.node).await?;
     if search == Ok(NonceSearch::Absent) && is_still_there.is_some_and(|it| it.value.0 == question.nonce) {
-        return Ok(());
+        return Ok(Predecessor::Gone);
     }
     Err(refusal("Give this one a name and an address of its own, or stop that server first"))
 }

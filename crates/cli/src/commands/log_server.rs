@@ -33,6 +33,10 @@ pub struct Settings {
     #[arg(long, value_name = "FOLDER")]
     data_dir: PathBuf,
 
+    /// The host name or IP address that this server advertised before its folder was moved here. Give it only if the server stopped there first, and never for a snapshot
+    #[arg(long, value_name = "HOST")]
+    moved_from: Option<String>,
+
     /// The most that the folder may hold. By default, a quarter of the free disk, between 256MB and 16GB, and enough for eight files
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     budget: Option<u64>,
@@ -59,6 +63,7 @@ pub fn run(settings: &Settings) -> Result<()> {
             machine: settings.machine.clone().map_or_else(|| settings.name.as_str().parse(), Ok)?,
             zone: settings.zone.clone(),
             address: settings.node.advertised(&*listener)?,
+            moved_from: settings.moved_from.clone(),
             budget_bytes: settings.budget.unwrap_or(default_budget_bytes),
             is_budget_default: settings.budget.is_none(),
             file_bytes: settings.journal_file_size,

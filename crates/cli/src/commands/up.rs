@@ -201,6 +201,7 @@ impl Settings {
         let mut flags = std::collections::BTreeMap::from(Role::ALL.map(|role| (role, flags.clone())));
         // The folder has the whole cluster, so its registry is the right one wherever that has been moved.
         flags.entry(Role::Host).or_default().push("--accept-moved-log-servers".into());
+        flags.entry(Role::LogServer).or_default().push("--moved-from=127.0.0.1".into());
         Ok(Plan {
             secure: self.secure,
             skips_init: self.from_backup.is_some(),

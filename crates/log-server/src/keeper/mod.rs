@@ -75,7 +75,6 @@ impl Keeper {
         match request {
             GetKeeperStatus::Plain => {}
             GetKeeperStatus::CheckingDisk => drop(self.step(KeeperState::test_disk)),
-            GetKeeperStatus::GivingUp(set) => self.state.lock().give_up_in(set),
             GetKeeperStatus::Alerting => self.alerted.notify_one(),
         }
         env.timeout(DISK_CHECK_TIMEOUT, self.step(|it| it.status())).await

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use anabranch_model::{BootId, LogId, NodeName};
 use anabranch_wire::calls::keepers::{
-    Ballot, ChangeKeepers, InstallKeepers, KeepLog, KeeperSet, KeeperStatus, Kept, KeptLog, KeptLogs,
-    SetNumber, Vote,
+    Ballot, ChangeKeepers, InstallKeepers, KeepLog, KeeperSet, KeeperStatus, Kept, KeptLog, KeptLogs, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,21 +31,11 @@ pub struct KeeperState {
     unsaved: Unsaved,
     changes: u64,
     pub silent: BTreeSet<NodeName>,
-    /// The latest set whose silent members an owner has given up.
-    pub given_up: Option<SetNumber>,
 }
 
 impl KeeperState {
     pub fn new(name: NodeName, boot: BootId, contents: Contents) -> Self {
-        Self {
-            name,
-            boot,
-            contents,
-            unsaved: Unsaved::default(),
-            changes: 0,
-            silent: BTreeSet::new(),
-            given_up: None,
-        }
+        Self { name, boot, contents, unsaved: Unsaved::default(), changes: 0, silent: BTreeSet::new() }
     }
 
     pub fn contents(&self) -> &Contents {
@@ -110,10 +99,6 @@ impl KeeperState {
         }
     }
 
-    pub fn give_up_in(&mut self, set: SetNumber) {
-        self.given_up = self.given_up.max(Some(set));
-    }
-
     /// Has the disk take a write. The other keepers then find out if that is stuck.
     pub fn test_disk(&mut self) {
         self.changes += 1;
@@ -128,7 +113,7 @@ impl KeeperState {
 #[cfg(test)]
 mod tests {
     use anabranch_model::OwnerEpoch;
-    use anabranch_wire::calls::keepers::{Claim, RecordVersion};
+    use anabranch_wire::calls::keepers::{Claim, RecordVersion, SetNumber};
 
     use super::*;
 

@@ -375,9 +375,6 @@ impl<'a> Upkeep<'a> {
     async fn declared_lost(&self, set: &KeeperSet, statuses: &Statuses) -> BTreeSet<NodeName> {
         let mut absent =
             BTreeSet::from_iter(set.members.keys().filter(|it| !statuses.contains_key(*it)).cloned());
-        if self.keeper.state.lock().given_up == Some(set.number) {
-            return absent;
-        }
         absent.retain(|it| self.declarations.view().get(it).is_some());
         if absent.is_empty() {
             return absent;

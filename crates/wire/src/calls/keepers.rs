@@ -111,8 +111,6 @@ pub enum GetKeeperStatus {
     CheckingDisk,
     /// From a keeper that has missed a member. It has the server look at them all too.
     Alerting,
-    /// From an owner that has `believe_after`, and has waited in vain. Members of this set that do not answer then count as lost.
-    GivingUp(SetNumber),
 }
 
 /// A stream that never has a reply. It ends when the server stops, so that the other keepers learn that at once.

@@ -206,3 +206,81 @@ fn snapshots_that_are_behind_their_marks_wait_while_their_servers_are_paused() {
         assert_eq!(contents(&scene.own(&client, 2).await).await, ["after the snapshots"]);
     });
 }
+
+/// No mark shows what the originals store once they have lost the registry.
+#[test]
+fn snapshots_that_are_as_new_as_their_marks_wait_while_their_servers_are_silent() {
+    for (keeps_address, is_paused) in [(false, false), (false, true), (true, false), (true, true)] {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 3).await;
+            let (client, servers) = (scene.client("owner").await, &scene.cluster.log_servers);
+            let log = scene.own(&client, 1).await;
+            world.sleep(3 * SECOND).await;
+            servers.iter().for_each(|it| world.cut(&it.node, &world.node("registry")));
+            snapshot_disks(&scene);
+            append(&log, "after the snapshots").await;
+            drop(log);
+            for server in servers {
+                match is_paused {
+                    true => server.node.pause(),
+                    false => world.cut(&server.node, &world.node(&format!("new-{}", server.name()))),
+                }
+            }
+            start_namesakes(&scene, |old, new| if keeps_address { old.clone() } else { new.clone() });
+            world.sleep(10 * SECOND).await;
+            assert_eq!(world.count("log_server_waited_for_its_disk"), 3);
+            assert_eq!(scene.take_over(&client, 2, 20 * SECOND).await.is_err(), is_paused);
+            world.heal();
+            servers.iter().for_each(|server| server.node.resume());
+            world.sleep(10 * SECOND).await;
+            assert_eq!(world.count("log_server_lineage_broken"), 0);
+            assert_eq!(contents(&scene.own(&client, 3).await).await, ["after the snapshots"]);
+        });
+    }
+}
+
+/// Starts a copy of a log server's disk on a new machine.
+fn start_elsewhere(scene: &Scene, number: usize, is_said_to_be_moved: bool) {
+    let (name, machine) = (scene.server(number).name(), format!("new-log-{number}"));
+    let node = scene.world.node(&machine);
+    node.disk().restore(&scene.server(number).node.disk().copy());
+    let settings = Settings {
+        moved_from: is_said_to_be_moved.then(|| name.to_string()),
+        ..Settings::new(name, machine.parse().unwrap(), node.address(7400), scene.cluster.budget_bytes())
+    };
+    scene.cluster.add(&machine, move |env, registry| {
+        let (disk, settings) = (Arc::new(node.disk()), settings.clone());
+        async move {
+            let listener = env.listen(&settings.address).await.unwrap();
+            panic!("{}", anabranch_log_server::run(&env, disk, registry, listener, settings).await);
+        }
+    });
+}
+
+#[test]
+fn a_snapshot_that_the_others_have_vouched_for_does_not_vouch_for_the_next() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        append(&scene.own(&scene.client("owner").await, 1).await, "before").await;
+        for number in 0..2 {
+            scene.server(number).lose_power();
+            start_elsewhere(&scene, number, false);
+            world.sleep(10 * SECOND).await;
+            assert_eq!(world.count("log_server_lineage_broken"), 1);
+            assert_eq!(world.count("log_server_waited_for_its_disk"), number as u64);
+        }
+    });
+}
+
+#[test]
+fn a_stopped_cluster_moves_to_other_hosts_on_an_operators_word() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let client = scene.client("owner").await;
+        append(&scene.own(&client, 1).await, "before").await;
+        scene.cluster.log_servers.iter().for_each(|server| server.lose_power());
+        (0..3).for_each(|it| start_elsewhere(&scene, it, true));
+        assert_eq!(contents(&scene.own(&client, 2).await).await, ["before"]);
+        assert_eq!(world.count("log_server_lineage_broken"), 0);
+    });
+}

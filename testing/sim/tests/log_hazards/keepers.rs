@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anabranch_ledger::{IfMissing, Log, LogClient};
+use anabranch_ledger::{IfMissing, Log, LogClient, LogSettings};
 use anabranch_model::{ContainerId, LogId, OwnerEpoch};
 use anabranch_registry::records::{LogRecord, LogServerRecord, LostDisk};
 use anabranch_sim::Process;
@@ -173,6 +173,20 @@ fn the_registrys_copies_serve_once_most_keepers_or_all_are_declared_lost() {
             assert_eq!(contents(&scene.take_over(&client, 9, 10 * SECOND).await.unwrap()).await, ["entry"]);
         });
     }
+}
+
+#[test]
+fn an_owner_that_goes_on_without_the_keepers_leaves_other_logs_their_protection() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 10).await;
+        let settings = LogSettings { believe_after: Some(SECOND), ..Default::default() };
+        let believer = scene.client_with("believer", "believer", settings).await;
+        let away = [4, 6, 8].map(|it| scene.server(it));
+        away.iter().for_each(|it| it.node.pause());
+        let other = LogId::Container(ContainerId(0));
+        drop(Log::take_over(&believer, other, OwnerEpoch(1), IfMissing::Create, &drop).await.unwrap());
+        scene.require_wait_for_keepers(&scene.client("owner").await, 1, &away).await;
+    });
 }
 
 #[test]

@@ -106,7 +106,10 @@ impl<'a> Copy<'a> {
                 &format!("log-{number}"),
                 async move |env, Node { name, machine, address, .. }, registry| {
                     let listener = env.listen(&address).await.unwrap();
-                    let settings = anabranch_log_server::Settings::new(name, machine, address, budget_bytes);
+                    let settings = anabranch_log_server::Settings {
+                        moved_from: Some(name.to_string()),
+                        ..anabranch_log_server::Settings::new(name, machine, address, budget_bytes)
+                    };
                     panic!(
                         "{}",
                         anabranch_log_server::run(&env, Arc::new(disk), registry, listener, settings).await

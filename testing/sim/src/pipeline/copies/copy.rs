@@ -71,6 +71,7 @@ impl ClusterCopy {
             copy.add(&format!("log-{number}"), move |env, node, registry, listener| {
                 let settings = anabranch_log_server::Settings {
                     file_bytes: Some(shape.file_bytes),
+                    moved_from: Some(node.name.to_string()),
                     ..anabranch_log_server::Settings::new(
                         node.name,
                         node.machine,
