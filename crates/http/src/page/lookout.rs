@@ -1,6 +1,7 @@
 //! Asks the leader how the cluster is, whichever controller this is.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, LogId, Result, StreamName, Timestamp};
@@ -27,17 +28,31 @@ pub struct View {
     pub contents: Result<Contents>,
 }
 
+impl View {
+    fn has_a_lag_of_0(&self) -> bool {
+        self.contents.as_ref().is_ok_and(|it| it.groups.iter().any(|group| group.lag_bytes == 0))
+    }
+}
+
 pub struct Contents {
     pub streams: Vec<StreamSummary>,
     pub groups: Vec<GroupDescription>,
     pub transactions: Vec<TxnSummary>,
 }
 
+struct Latest {
+    /// Views are counted from 1, as they are begun.
+    number: u64,
+    stale_at: Instant,
+    view: Result<Arc<View>>,
+}
+
 pub struct Lookout {
     pub(super) env: Env,
     pub(crate) registry: Registry,
     peers: OnceCell<Peers>,
-    latest: Mutex<Option<(Instant, Result<Arc<View>>)>>,
+    latest: Mutex<Option<Latest>>,
+    views_begun: AtomicU64,
     storage_check_due: Mutex<Instant>,
     /// A description may be very large, and the leader charges no client for what a node asks.
     describing: Mutex<()>,
@@ -50,22 +65,31 @@ impl Lookout {
             registry,
             peers: OnceCell::new(),
             latest: Mutex::default(),
+            views_begun: AtomicU64::new(0),
             storage_check_due: env.now().into(),
             describing: Mutex::default(),
         })
     }
 
+    /// A lag of 0 speaks of all that was acknowledged before the request. So a view that has one serves only the requests
+    /// that came before it was begun, and later ones wait for the next.
     pub async fn view(&self) -> Result<Arc<View>> {
+        let begun_before = self.views_begun.load(SeqCst);
         let mut latest = self.latest.lock().await;
-        if let Some((_, view)) = latest.as_ref().filter(|(at, _)| self.env.now() - *at < FRESH_FOR) {
-            return view.clone();
+        if let Some(Latest { number, stale_at, view }) =
+            latest.as_ref().filter(|it| self.env.now() < it.stale_at)
+        {
+            if *number > begun_before || !view.as_ref().is_ok_and(|it| it.has_a_lag_of_0()) {
+                return view.clone();
+            }
+            self.env.sleep_until(*stale_at).await;
         }
-        let taken = self.env.wall_clock();
+        let (number, taken) = (self.views_begun.fetch_add(1, SeqCst) + 1, self.env.wall_clock());
         let view = match self.status().await {
             Ok(status) => Ok(Arc::new(View { taken, contents: self.contents().await, status })),
             Err(error) => Err(error),
         };
-        latest.insert((self.env.now(), view)).1.clone()
+        latest.insert(Latest { number, stale_at: self.env.now() + FRESH_FOR, view }).view.clone()
     }
 
     async fn status(&self) -> Result<Status> {

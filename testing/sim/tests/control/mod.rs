@@ -10,6 +10,7 @@ mod headroom;
 mod large_clusters;
 mod lasting_faults;
 mod log_space;
+mod lookout;
 mod moves;
 mod old_segments;
 mod old_segments_in_storms;
