@@ -36,7 +36,7 @@ The deleted code is in release 0.3.0: `_copies.py`, `exception_log.rs`, `_write_
 | Let a program skip a refused write if it catches the error | That is the guess of bug 1361. Kafka also refuses a commit after a send has failed. |
 | Keep `on=Exception` | An outage of anything that the block calls, or a mistake in it, would send every event to the letters. |
 | Match only the exception itself | A `TaskGroup` could then make no letter, unless `ExceptionGroup` were named, which is as wide as `Exception`. A group matches if all its members do. |
-| Drop the case of the program's own timeout | `on=OSError` matches `TimeoutError`, so an outage would make letters. A cancellation that ends one of the client's calls now has that as its cause, so the one search of causes finds it. |
+| Drop the case of the program's own timeout | `on=OSError` matches `TimeoutError`, so an outage would make letters. A cancellation that ends one of the client's calls now has that as its cause, so the one search of causes finds it. [Bug 1800](bugs/1800-own-timeout-makes-a-letter.md) has the timeouts that cancel nothing. |
 
 A worker, and the Python binding, write through `Transaction::append`, which dooms nothing. Each may drop a write and make it again on its program's behalf, and each keeps its own count.
 

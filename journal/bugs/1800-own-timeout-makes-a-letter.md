@@ -11,13 +11,19 @@ They were a timeout around a `TaskGroup`, a `shield`, `as_completed` or a thread
 
 ## Fix
 
-A block knows which of its asyncio calls wait for the cluster, or were cancelled while they did. While there is one, a `TimeoutError` makes no letter.
-Other exceptions still do, since a bad event's error cancels the calls beside it. Refusing every timeout would be simpler, but a stage could then not set aside an event that always takes too long.
+The native half, through which every call passes, knows which calls wait for the cluster and which were given up. While there is one, a timeout makes no letter.
+All of the process's calls count, since a thread does not know which block it works for, and a lookup may have been started before its block.
+
+Other exceptions make none once such a call has waited half a second, which covers `join(timeout)` followed by an exception of the program's own. An exception from a signal's handler gets the interrupted call as its cause.
+
+| rejected | why |
+| --- | --- |
+| No letter for any exception while a call is unanswered | A bad event's error cancels the calls beside it, or leaves them running, so that event would stop its stage for good. |
+| No letter for any timeout | A stage could not set aside an event that always takes too long. |
+| Count only the calls in the block's context | That was the first fix. A thread pool does not carry contexts. |
+
+The rule errs towards the input coming again. A program that waits under half a second for a thread, and then raises an exception that is no timeout, has given its own verdict, and gets a letter.
 
 ## Test
 
-`test_a_timeout_that_has_no_cause_makes_no_dead_letter_while_a_call_of_its_block_is_unanswered`
-
-## What is left
-
-A blocking call waits in the native half, in `Call::block`. An exception from a signal's handler should get its cause there. A timeout around a thread that waits in such a call is not seen either.
+`python/tests/test_own_timeouts.py`, and `test_a_timeout_that_has_no_cause_makes_no_dead_letter_while_a_call_of_its_block_is_unanswered`

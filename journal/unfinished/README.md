@@ -4,5 +4,4 @@ These patches have not passed `make test`, and no test reads them. Take one up w
 
 | patch | what it does | state |
 | --- | --- | --- |
-| `signal-timeout.patch` | The signal forms of bug 1800 | Never compiled |
 | `reproductions.patch` | Scripts that test keepers on real processes, their tester's verdicts, and ports of older reproductions | Apply it outside the tree. Nobody has checked the ports of `copies/1` and `suspected/38` |

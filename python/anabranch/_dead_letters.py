@@ -1,15 +1,23 @@
 """Which exceptions make a dead letter: those that the program has named, unless the store caused them."""
 
 import asyncio
-from contextvars import ContextVar
+import concurrent.futures
+import multiprocessing
+import queue
 
+from ._native import CallWatch
 from .errors import AnabranchError, RefusedError, WaitTimeoutError, _CallCancelledError
 
 Named = type[Exception] | tuple[type[Exception], ...]
 
-# The calls of the running code's dead-letter block that still wait for the cluster, or did when they were
-# cancelled. A timeout around a task group, a shield or `as_completed` does not have them among its causes.
-unanswered_calls: ContextVar[set[int] | None] = ContextVar("anabranch_unanswered_calls", default=None)
+# The first three are one class from Python 3.11 on.
+_TIMEOUTS = (
+    TimeoutError,
+    asyncio.TimeoutError,
+    concurrent.futures.TimeoutError,
+    multiprocessing.TimeoutError,
+    queue.Empty,
+)
 
 # Python 3.10 has no groups, and a library may have brought its own.
 _CATCH_ALLS = {"BaseException", "Exception", "BaseExceptionGroup", "ExceptionGroup"}
@@ -27,9 +35,12 @@ def require_named(on: object) -> None:
         )
 
 
-def makes_letter(error: BaseException, on: Named, earlier: BaseException | None) -> bool:
+def makes_letter(error: BaseException, on: Named, earlier: BaseException | None, calls: CallWatch) -> bool:
     """`earlier` was being handled when the block began, and so is no cause of its failure."""
-    return _is_named(error, on) and not any(map(_is_the_stores, _causes(error, earlier)))
+    causes = _causes(error, earlier)
+    is_timeout = any(isinstance(it, _TIMEOUTS) for it in causes)
+    may_be_an_outage = calls.is_any_unanswered() if is_timeout else calls.is_any_overdue()
+    return _is_named(error, on) and not may_be_an_outage and not any(map(_is_the_stores, causes))
 
 
 def _is_named(error: BaseException, on: Named) -> bool:
@@ -39,8 +50,6 @@ def _is_named(error: BaseException, on: Named) -> bool:
 
 def _is_the_stores(error: BaseException) -> bool:
     """A plain `RefusedError` says that the request itself was wrong, which an event can be to blame for."""
-    if unanswered_calls.get() and isinstance(error, (TimeoutError, asyncio.TimeoutError)):
-        return True
     kinds = AnabranchError, WaitTimeoutError, _CallCancelledError
     return isinstance(error, kinds) and type(error) is not RefusedError
 

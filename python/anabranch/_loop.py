@@ -10,7 +10,6 @@ import weakref
 from collections.abc import Coroutine, Generator
 from typing import Any, TypeVar
 
-from ._dead_letters import unanswered_calls
 from ._native import Bell, Call, timer_seconds
 from .errors import WaitTimeoutError, _CallCancelledError
 
@@ -47,7 +46,6 @@ async def wait(call: Call[T], timeout: float | None = None) -> T:
     ticket = next(_tickets)
     timer = None
     expired = False
-    unanswered = None
 
     def expire() -> None:
         nonlocal expired
@@ -62,18 +60,13 @@ async def wait(call: Call[T], timeout: float | None = None) -> T:
                 raise WaitTimeoutError
             if timeout is not None and timer is None:
                 timer = loop.call_later(timeout, expire)
-            if (unanswered := unanswered_calls.get()) is not None:
-                unanswered.add(ticket)
             sleepers.alarms[ticket] = loop.create_future()
             await sleepers.alarms[ticket]
         return result[0]
     except asyncio.CancelledError as cancelled:
-        unanswered = None  # It stays unanswered.
         raise cancelled from _CallCancelledError()
     finally:
         call.cancel()
-        if unanswered:
-            unanswered.discard(ticket)
         sleepers.alarms.pop(ticket, None)
         if timer is not None:
             timer.cancel()

@@ -8,6 +8,7 @@ __all__ = [
     "Batch",
     "Bell",
     "Call",
+    "CallWatch",
     "Client",
     "Event",
     "NamedWriter",
@@ -100,6 +101,12 @@ class Batch:
     def begin_block(self, outer: int | None, dead_letters: str) -> tuple[int, Call[object]]: ...
     def abandon_block(self, block: int) -> None: ...
     def end_block(self, block: int, letter: tuple[Event, str, str] | None) -> Call[object] | None: ...
+
+@final
+class CallWatch:
+    def __new__(cls) -> CallWatch: ...
+    def is_any_unanswered(self) -> bool: ...
+    def is_any_overdue(self) -> bool: ...
 
 @final
 class Client:

@@ -18,13 +18,14 @@ use std::time::Duration;
 use anabranch_client::Result;
 use futures::TryFutureExt;
 use pyo3::IntoPyObjectExt;
-use pyo3::exceptions::PyRuntimeError;
+use pyo3::exceptions::{PyException, PyRuntimeError};
 use pyo3::prelude::*;
 
 use crate::bell::Bell;
-use crate::error::{WaitTimeoutError, exception};
+use crate::error::{_CallCancelledError, WaitTimeoutError, exception};
 use crate::number::{Number, seconds};
 use crate::process::{Exclusive, Local, Process};
+use crate::unanswered::{Awaited, Wait};
 
 /// Signals do not wake a parked thread, so it looks for them this often.
 const CHECK_SIGNALS_EVERY: Duration = Duration::from_millis(100);
@@ -50,6 +51,8 @@ pub struct Call {
     /// Makes the work afresh.
     restart: Option<Local<Box<dyn Fn() -> Work + Send + Sync>>>,
     witness: Option<Local<Mutex<Option<Witness>>>>,
+    /// From the first poll that found no result.
+    wait: Local<Mutex<Option<Wait>>>,
 }
 
 /// What the program has been told of a call, or has decided by cancelling it.
@@ -86,7 +89,8 @@ impl Call {
     pub fn raising<T: for<'py> IntoPyObject<'py>>(
         future: impl Future<Output = PyResult<T>> + Send + 'static,
     ) -> Self {
-        Self { work: Local::new(Mutex::new(Some(work_of(future)))), turn: None, restart: None, witness: None }
+        let work = Local::new(Mutex::new(Some(work_of(future))));
+        Self { work, turn: None, restart: None, witness: None, wait: Local::new(Mutex::default()) }
     }
 
     /// For a call that is made before it is awaited. A refusal is raised by the await, as any other error is.
@@ -135,12 +139,31 @@ impl Call {
         self.work.get()?.try_lock().map_err(|_| PyRuntimeError::new_err("this call is in use"))
     }
 
+    fn ongoing_wait(&self) -> PyResult<MutexGuard<'_, Option<Wait>>> {
+        Ok(self.wait.get()?.lock().expect("nothing panics with this lock"))
+    }
+
+    /// `None` for a stage's or a sink's wait for its next batch, which is no block's work.
+    fn awaited(&self) -> Option<Awaited> {
+        match self.turn {
+            Some(Turn { takes_events: true, .. }) => self.restart.as_ref().map(|_| Awaited::Events),
+            _ => Some(Awaited::Answer),
+        }
+    }
+
     fn step(&self, py: Python<'_>, waker: &Waker) -> PyResult<Option<Py<PyAny>>> {
-        let _entered = Process::current(py)?.runtime.enter();
+        let process = Process::current(py)?;
+        let _entered = process.runtime.enter();
         let mut work = self.work()?;
         let poll = work.as_mut().ok_or_else(|| PyRuntimeError::new_err("this call has ended"))?;
-        let Poll::Ready(outcome) = poll(py, &mut Context::from_waker(waker)) else { return Ok(None) };
+        let Poll::Ready(outcome) = poll(py, &mut Context::from_waker(waker)) else {
+            if let Some(awaited) = self.awaited() {
+                self.ongoing_wait()?.get_or_insert_with(|| Wait::begin(process, awaited));
+            }
+            return Ok(None);
+        };
         *work = None;
+        self.ongoing_wait()?.take().into_iter().for_each(Wait::answered);
         outcome.map(Some)
     }
 
@@ -197,7 +220,7 @@ impl Call {
                 return Err(WaitTimeoutError::new_err(()));
             }
             py.detach(|| thread::park_timeout(left.min(CHECK_SIGNALS_EVERY)));
-            Self::run_handlers(this)?;
+            Self::run_handlers(this).inspect_err(|error| blame_the_wait(py, error))?;
         }
     }
 
@@ -233,8 +256,16 @@ impl Call {
     fn cancel(&self) {
         if let Ok(mut work) = self.work() {
             *work = None;
+            drop(self.ongoing_wait().map(|mut wait| wait.take()));
             self.tell(Told::Failure);
         }
+    }
+}
+
+/// What a signal's handler raises may be the program's own timeout, of any class, which must make no dead letter.
+fn blame_the_wait(py: Python<'_>, error: &PyErr) {
+    if error.is_instance_of::<PyException>(py) && error.cause(py).is_none() {
+        error.set_cause(py, Some(_CallCancelledError::new_err(())));
     }
 }
 

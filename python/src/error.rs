@@ -5,6 +5,7 @@ use pyo3::exceptions::PyTypeError;
 use pyo3::import_exception;
 use pyo3::prelude::*;
 
+import_exception!(anabranch.errors, _CallCancelledError);
 import_exception!(anabranch.errors, AbortedError);
 import_exception!(anabranch.errors, DeniedError);
 import_exception!(anabranch.errors, ForkedError);

@@ -19,6 +19,7 @@ mod state;
 mod stream;
 mod transaction;
 mod turns;
+mod unanswered;
 mod worker;
 mod writer;
 
@@ -44,6 +45,7 @@ mod _native {
         state::State,
         stream::Stream,
         transaction::Transaction,
+        unanswered::CallWatch,
         worker::{Worker, workers_left},
         writer::{Ack, NamedWriter, Writer},
     };

@@ -12,6 +12,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use crate::error::ForkedError;
+use crate::unanswered::Unanswered;
 
 static FORKS: AtomicU64 = AtomicU64::new(0);
 /// Locked only with the GIL held, and so never during a fork.
@@ -22,6 +23,7 @@ pub struct Process {
     pub env: Env,
     /// Each worker that is leaving its group in the background holds a receiver.
     pub leaving: watch::Sender<()>,
+    pub unanswered: Mutex<Unanswered>,
 }
 
 impl Process {
@@ -34,7 +36,8 @@ impl Process {
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name("anabranch").enable_all().build()?;
         let env = runtime.block_on(async { Env::real() });
-        Ok(current.insert(Box::leak(Box::new(Self { runtime, env, leaving: watch::Sender::new(()) }))))
+        let process = Self { runtime, env, leaving: watch::Sender::new(()), unanswered: Mutex::default() };
+        Ok(current.insert(Box::leak(Box::new(process))))
     }
 }
 
