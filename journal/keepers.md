@@ -90,4 +90,3 @@ These are known, and not done:
 - A keeper whose disk hangs cannot be declared lost until it is stopped. Records that outgrow the keepers' files take a folder past its budget.
 - Only a storm of its own has a registry whose members diverge, and it has one log and no hosts. The general storms must end in progress, which a diverged registry need not allow.
 - The model has no declarations, which is where bug 1830 was.
-- `backup offline` still takes `--log-servers`, and only checks it against the keepers.

@@ -31,6 +31,17 @@ In 35 of those runs a storm had left so many disks in doubt that the command ref
 ## Cost and limits
 
 Tokens and quotas are lost. All folders and all containers' indexes must fit one machine, and no large cluster has been tried. One missing object fails the whole backup.
-Since there are [keepers](../keepers.md), the folders name those and the members of open ledgers, and a count that leaves one out is refused. With the folders of earlier releases, too low a `--log-servers` goes unnoticed if a folder is also counted as missing, or the omitted servers made few marks. So do old copies of all the folders, and a wrong `--security`.
+A wrong `--security` goes unnoticed.
+
+## Miscounts and old copies
+
+The backup could lack the last events, with no sign, if the operator miscounted the servers or gave old copies. `offline/census.rs` now decides.
+
+- The [keepers'](../keepers.md) files name the keepers and every ledger's servers, so no count is needed. Closed ledgers count too, since an empty open one shows nothing of the end of the one before.
+- If some folder has a ledger that the keepers do not list, as with an earlier release's, a count is demanded, and the command says that the result rests on it. Folders of this release with no keeper among them are refused.
+- No program can tell an old copy from a server that stopped then. So each batch of a journal now ends with its time, in what was padding. An event was on two servers, so the backup is whole up to the second oldest folder's last batch. The command prints that, where it used to say "as of" the present.
+
+A time beside the mark was rejected: marks stop when etcd does, which is just when this command is used. An idle server's time is early, so the stated time errs on the safe side.
+The tests are `the_folders_say_which_servers_are_missing_without_a_count`, `no_count_makes_up_for_the_keepers_files` and `old_copies_are_called_whole_only_up_to_their_own_time`. None has an earlier release's folders.
 
 Later tests found [bug 1396](1396-offline-backup-of-read-only-folders.md) and [bug 1397](1397-offline-backup-misses-a-lost-end.md).

@@ -34,7 +34,7 @@ pub use contents::{Contents, IndexName, Kind};
 pub use folder::Folder;
 pub use follow::{Following, follow};
 pub use index::{Backup, Summary, list};
-pub use offline::{OfflineBackup, Scratch};
+pub use offline::{Coverage, OfflineBackup, Scratch};
 pub use progress::{Progress, Step};
 pub use prune::{Keep, Pruned, prune};
 pub use restore::{ISSUED_TOKEN_LIFETIME, Restore, Restored};

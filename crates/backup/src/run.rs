@@ -25,6 +25,7 @@ use crate::folder::Folder;
 use crate::index::{AtCut, Backup, Index};
 use crate::migration::encode;
 use crate::needs::{Inventory, Needed};
+use crate::offline::Coverage;
 use crate::overtaking::Holds;
 use crate::progress::Progress;
 use crate::target::Target;
@@ -66,6 +67,8 @@ pub struct Saved {
     pub files_checked: Option<Timestamp>,
     /// What an offline backup that accepts a loss has gone on without, for an operator.
     pub gaps: Vec<String>,
+    /// Of an offline backup, which is not as of the time in its name.
+    pub coverage: Option<Coverage>,
     /// Indexes that this one makes needless.
     pub(crate) superseded: Vec<String>,
 }
@@ -324,6 +327,7 @@ impl Run {
             copied_bytes,
             files_checked: self.files_checked,
             gaps: Vec::new(),
+            coverage: None,
             superseded,
         })
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, Lsn, NodeName, Result};
+use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, Lsn, NodeName, Result, Timestamp};
 use anabranch_platform::{Disk, Env};
 use anabranch_wire::calls::keepers::{KeeperSet, KeptLogs};
 use anabranch_wire::calls::log_server::{ConfirmedMarks, Entry, EntryInfo, Parts};
@@ -61,6 +61,11 @@ impl OfflineJournal {
     /// The last set of keepers that it knew of, with the records that it kept if it was one. An earlier release's folder has none.
     pub fn keepers(&self) -> Option<(&KeeperSet, &KeptLogs)> {
         Some((self.keeper.contents.set.as_ref()?, &self.keeper.contents.logs))
+    }
+
+    /// By its own clock. The folder has all that the server had stored by then. An earlier release's folder does not say.
+    pub fn last_written(&self) -> Option<Timestamp> {
+        self.recovered.last_written
     }
 
     /// Whether it may have had entries of which no trace is left.

@@ -14,7 +14,7 @@
 
 use std::io;
 
-use anabranch_model::{Checksum, codec};
+use anabranch_model::{Checksum, Timestamp, codec};
 use anabranch_platform::{DiskFile, Env};
 use futures::{StreamExt, stream};
 
@@ -36,6 +36,8 @@ pub struct Recovered {
     pub newly_damaged: bool,
     /// The start has found that the disk may be a snapshot.
     pub may_be_old: bool,
+    /// `None` if the newest file has no batch, or only an earlier release's.
+    pub last_written: Option<Timestamp>,
 }
 
 /// `marked` is how far this disk is known to have been durable.
@@ -46,7 +48,7 @@ pub async fn recover(
     marked: Position,
 ) -> io::Result<Recovered> {
     let (geometry, mut files, mut index) = (manifest.geometry, Files::default(), Index::default());
-    let (mut newest, mut spoiled, mut damage_end) = (None, Vec::new(), None);
+    let (mut newest, mut spoiled, mut damage_end, mut last_written) = (None, Vec::new(), None, None);
     let read = |listed| async move { (listed, read_file(env, folder, listed, geometry, marked).await) };
     let mut reads = stream::iter(manifest.files.clone()).map(read).buffered(FILES_AT_ONCE);
     while let Some((listed, contents)) = reads.next().await {
@@ -66,6 +68,7 @@ pub async fn recover(
         }
         spoiled.extend(contents.spoiled);
         if listed.summary.is_none() {
+            last_written = contents.last_written;
             newest = Some((contents.end_offset, contents.records));
         }
     }
@@ -79,6 +82,7 @@ pub async fn recover(
         index,
         damaged,
         newly_damaged,
+        last_written,
     })
 }
 
@@ -89,6 +93,7 @@ struct Contents {
     end_offset: u64,
     /// Where the last of the damage ends.
     damage_end: Option<Position>,
+    last_written: Option<Timestamp>,
 }
 
 async fn read_file(
@@ -150,6 +155,7 @@ impl Contents {
                 contents.note_damage(batch.start);
             }
             (_, contents.end_offset) = geometry.turn_and_offset(batch.end);
+            contents.last_written = batch.written.or(contents.last_written);
             contents.records.extend(batch.records);
             contents.spoiled.extend(batch.spoiled);
         }

@@ -28,6 +28,7 @@ pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<In
                 let (taken, bytes) = (shared.env.now(), batch.buffer.len());
                 limit.earn(&shared.env, bytes).await;
                 let began = shared.env.now();
+                batch.date(shared.env.wall_clock());
                 batch.buffer = shared.folder.file(slot).write_synced(offset, batch.buffer).await?;
                 shared.env.metrics().time(Timing::Sync, shared.env.now() - began);
                 shared.update(|state| {

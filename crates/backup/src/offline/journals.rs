@@ -10,18 +10,15 @@ use std::sync::Arc;
 use anabranch_host::oldest_needed_entry;
 use anabranch_ledger::{Entry, IfMissing, Import, LastRun, Lines, Log, LogClient, Stretch};
 use anabranch_log_server::OfflineJournal;
-use anabranch_model::{
-    ClusterId, ContainerId, Error, LedgerNumber, LogId, Lsn, NodeName, OwnerEpoch, Result,
-};
+use anabranch_model::{ClusterId, ContainerId, Error, LedgerNumber, LogId, Lsn, OwnerEpoch, Result};
 use anabranch_platform::{Disk, Env};
-use anabranch_registry::records::{LEAST_QUORUM, LogRecord};
-use anabranch_wire::calls::keepers::KeptLogs;
 use anabranch_wire::calls::log_server::EntryInfo;
 use futures::future::join_all;
 
+use super::census::Census;
 use super::gaps::Gaps;
 use crate::progress::Progress;
-use crate::tuning::{ENTRIES_READ_AT_ONCE, UNSTORED_MARKS};
+use crate::tuning::ENTRIES_READ_AT_ONCE;
 
 pub struct Journals {
     env: Env,
@@ -107,61 +104,8 @@ impl Journals {
         Ok(Self { env: env.clone(), cluster: journals[0].cluster(), journals, logs })
     }
 
-    /// Fails if the folders that are missing or damaged may have had the only copies of an entry.
-    pub fn require_enough(&self, log_servers: usize) -> Result<()> {
-        let (missing, absent) = (log_servers - self.journals.len(), self.absent_servers()?);
-        if absent.len() > missing {
-            return Err(Error::Damaged(format!(
-                "a loss cannot be ruled out, since these folders show that the cluster has had a further log server: {}. \
-                 Find each folder, or count its server in --log-servers",
-                Vec::from_iter(absent.iter().map(NodeName::as_str)).join(", ")
-            )));
-        }
-        if missing == 0 {
-            self.require_no_other_server()?;
-        }
-        let damaged =
-            Vec::from_iter(self.journals.iter().filter(|it| it.is_damaged()).map(|it| it.server().as_str()));
-        if missing + damaged.len() < LEAST_QUORUM {
-            return Ok(());
-        }
-        Err(Error::Damaged(format!(
-            "a loss cannot be ruled out, since any two log servers may have had the only copies of an event. Of \
-             {log_servers} folders, missing: {missing}; damaged: {damaged:?}. Find the others, or give --accept-loss"
-        )))
-    }
-
-    /// The keepers and the members of open ledgers that have no folder here. If at most one keeper is among them, the
-    /// others know every log's last ledger.
-    fn absent_servers(&self) -> Result<BTreeSet<NodeName>> {
-        let known = || self.journals.iter().filter_map(OfflineJournal::keepers);
-        let set = known().map(|(set, _)| set).max_by_key(|it| it.number);
-        let (mut named, mut logs) =
-            (BTreeSet::from_iter(set.into_iter().flat_map(|it| it.members.keys()).cloned()), KeptLogs::new());
-        for (log, kept) in known().flat_map(|(_, logs)| logs) {
-            logs.entry(*log).or_default().merge(kept.clone());
-        }
-        for kept in logs.values() {
-            let open = LogRecord::from_kept(kept)?.and_then(|mut it| it.ledgers.pop());
-            named.extend(open.into_iter().flat_map(|it| it.members).map(|it| it.server));
-        }
-        named.retain(|server| self.journals.iter().all(|it| it.server() != server));
-        Ok(named)
-    }
-
-    /// Each server notes its own marks, and the sum of all. One that is busy makes a mark each second.
-    fn require_no_other_server(&self) -> Result<()> {
-        let marks = || self.journals.iter().map(OfflineJournal::marks);
-        let explained =
-            marks().fold(0, |sum: u64, it| sum.saturating_add(it.own.0).saturating_add(UNSTORED_MARKS));
-        if marks().all(|it| it.total <= explained) {
-            return Ok(());
-        }
-        Err(Error::Damaged(
-            "a loss cannot be ruled out, since these folders show that the cluster has had a further log server, or that \
-             one of them is old. Find that folder, or count its server in --log-servers even if it was removed"
-                .into(),
-        ))
+    pub fn census(&self) -> Result<Census<'_>> {
+        Census::of(&self.journals)
     }
 
     /// Of each entry, counted once.

@@ -8,6 +8,7 @@
 //! that have gone back by different amounts make no cluster, and groups' positions would mean nothing in what is left of them.
 //! Then the events alone (`remains`) are written to a second, new cluster, and the backup is of that.
 
+mod census;
 mod gaps;
 mod journals;
 mod overlay;
@@ -27,6 +28,7 @@ use anabranch_storage::LongTerm;
 use anabranch_wire::calls::control::{Loss, StreamSummary};
 use anabranch_wire::calls::log_server::ENTRY_CHARGE_BYTES;
 
+pub use self::census::Coverage;
 use self::gaps::Gaps;
 use self::journals::Journals;
 use self::overlay::{Overlay, find_folder};
@@ -39,8 +41,8 @@ use crate::{Kind, Progress, Run, Saved, Target};
 pub struct OfflineBackup {
     /// The log servers', each with a name for messages.
     pub folders: Vec<(String, Arc<dyn Disk>)>,
-    /// How many the cluster had. The folders name only the keepers and the members of open ledgers, and an earlier release's name none.
-    pub log_servers: usize,
+    /// How many the cluster had. It is needed only if the folders do not name them, as an earlier release's do not.
+    pub log_servers: Option<usize>,
     /// Goes on past whatever is missing or damaged, and names it in [`Saved::gaps`].
     pub accepts_loss: bool,
     pub storage: Arc<dyn LongTerm>,
@@ -67,9 +69,8 @@ impl OfflineBackup {
     /// Some of its tasks last until the process ends.
     #[anabranch_platform::boxed]
     pub async fn run(&self) -> Result<Saved> {
-        let (env, given, counted) = (&self.target.env, self.folders.len(), self.log_servers);
-        if counted < given.max(LEAST_QUORUM) {
-            let least = given.max(LEAST_QUORUM);
+        let (env, least) = (&self.target.env, self.folders.len().max(LEAST_QUORUM));
+        if let Some(counted) = self.log_servers.filter(|it| *it < least) {
             return Err(Error::Invalid(format!(
                 "--log-servers is {counted}, but there were at least {least}"
             )));
@@ -83,7 +84,14 @@ impl OfflineBackup {
         self.progress.begin("reading the log servers' folders", 0);
         let journals = Journals::open(env, &self.folders).await?;
         let gaps = Gaps::new(self.accepts_loss);
-        journals.require_enough(counted).or_else(|doubt| gaps.note(doubt))?;
+        let census = journals.census()?;
+        census.require_enough(self.log_servers).or_else(|doubt| gaps.note(doubt))?;
+        let coverage = census.coverage();
+        let described = |saved| {
+            let gaps = gaps.all();
+            let whole_until = coverage.whole_until.filter(|_| gaps.is_empty());
+            Saved { gaps, coverage: Some(Coverage { whole_until, ..coverage }), ..saved }
+        };
         let storage = Target::new(env, self.storage.clone(), Some(self.patience));
         let folder = find_folder(&storage, journals.cluster, self.storage_folder.as_deref()).await?;
         let scratch = self.scratch.storage.clone();
@@ -101,14 +109,14 @@ impl OfflineBackup {
                 saved = self.back_up_whole(&cluster, &client, containers, &gaps) => saved,
             };
             match saved {
-                Ok(saved) => return Ok(Saved { gaps: gaps.all(), ..saved }),
+                Ok(saved) => return Ok(described(saved)),
                 Err(error) => gaps.note(error)?,
             }
             cluster.make_read_only().await?;
             self.delete_unfinished().await?;
         }
         let saved = self.back_up_events(&cluster, &client, &gaps).await?;
-        Ok(Saved { gaps: gaps.all(), ..saved })
+        Ok(described(saved))
     }
 
     async fn import(

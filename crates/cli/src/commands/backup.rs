@@ -224,7 +224,10 @@ fn describe(name: IndexName, summary: &Summary) -> Value {
     })
 }
 
-fn confirm(Saved { backup, copied_bytes, files_checked, gaps, .. }: &Saved, output: Output) -> Result<()> {
+fn confirm(
+    Saved { backup, copied_bytes, files_checked, gaps, coverage, .. }: &Saved,
+    output: Output,
+) -> Result<()> {
     let (name, summary) = (backup.name, backup.summary()?);
     let mut json = describe(name, &summary);
     json["copied_bytes"] = json!(copied_bytes);
@@ -236,10 +239,14 @@ fn confirm(Saved { backup, copied_bytes, files_checked, gaps, .. }: &Saved, outp
     if !gaps.is_empty() {
         doubt += " It may lack acknowledged events, as said above.";
     }
+    let mut as_of = format!(", as of {}", time(name.time));
+    if let Some(coverage) = coverage {
+        as_of.clear();
+        doubt += &format!("\n{}", super::offline_backup::describe(coverage, &mut json));
+    }
     let text = format!(
-        "Saved backup {}, as of {}. It has {} of events, of which {} were new.{doubt}",
+        "Saved backup {}{as_of}. It has {} of events, of which {} were new.{doubt}",
         name.number,
-        time(name.time),
         size(summary.event_bytes),
         size(*copied_bytes)
     );

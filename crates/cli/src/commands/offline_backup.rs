@@ -4,14 +4,15 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anabranch_backup::{OfflineBackup, Progress, Saved, Scratch};
+use anabranch_backup::{Coverage, OfflineBackup, Progress, Saved, Scratch};
 use anabranch_platform::{Disk, Env, RealDisk};
 use anabranch_storage::Location;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use serde_json::{Value, json};
 
 use crate::connection::ClientArgs;
-use crate::output::note;
+use crate::output::{note, time};
 
 #[derive(Args)]
 pub struct Settings {
@@ -19,9 +20,9 @@ pub struct Settings {
     #[arg(required = true, value_name = "FOLDER")]
     folders: Vec<PathBuf>,
 
-    /// How many log servers the cluster had, with any that are down or lost. One may lack its folder
+    /// How many log servers the cluster had, with any that are down or lost. Only folders of 0.3.0 or earlier need it
     #[arg(long, value_name = "COUNT")]
-    log_servers: usize,
+    log_servers: Option<usize>,
 
     /// The old hosts' --long-term
     #[arg(long, value_name = "LOCATION")]
@@ -86,6 +87,25 @@ impl Settings {
             storage: Location::Directory(path.join("objects")).connect(env)?,
         })
     }
+}
+
+/// Says how far the backup is known to be whole, and adds that to `json`.
+pub fn describe(Coverage { whole_until, folders, rests_on_count }: &Coverage, json: &mut Value) -> String {
+    json["whole_until"] = json!(whole_until);
+    json["folders_last_written"] = json!(folders);
+    json["rests_on_count"] = json!(rests_on_count);
+    let mut text = match whole_until {
+        Some(until) => format!("It has all that was acknowledged before {}.", time(*until)),
+        None => "The folders do not show up to which time it is whole.".into(),
+    };
+    if *rests_on_count {
+        text += " They do not name the log servers, so it may lack events if --log-servers was too low.";
+    }
+    text += " It may lack later events if a folder is an old copy. Each was last written at this time:";
+    for (server, written) in folders {
+        text += &format!("\n  {server}: {}", written.map_or("unknown".into(), |it| time(it).to_string()));
+    }
+    text
 }
 
 fn lock(folder: &Path, how: fn(&Path) -> std::io::Result<RealDisk>) -> Result<Arc<dyn Disk>> {

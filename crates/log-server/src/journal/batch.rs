@@ -2,13 +2,14 @@
 //!
 //! ```text
 //! checksum u32 | salt u64 | position u64 | payload bytes u32 | records bytes u32 | records checksum u32
-//! payload: each entry's head and body | records | zeros, to the end of a block
+//! payload: each entry's head and body | records | zeros | time u64 | time checksum u32, at the end of a block
 //! ```
 //!
 //! A header counts only at its own position, so what an earlier turn left in the file is never taken for new.
 //! It must also have the file's salt, which never leaves the server, so a payload cannot pose as a header.
+//! The time tells an offline backup how old a folder is. Releases up to 0.3.0 wrote zeros there.
 
-use anabranch_model::{Checksum, LedgerNumber, LogId, Lsn, codec};
+use anabranch_model::{Checksum, LedgerNumber, LogId, Lsn, Timestamp, codec};
 use anabranch_platform::AlignedBuffer;
 use anabranch_wire::calls::log_server::EntryInfo;
 use bytes::{Buf, BufMut};
@@ -18,6 +19,7 @@ use super::{Extent, Geometry, Position};
 
 pub const HEADER_BYTES: u64 = 32;
 const CHECKSUM_BYTES: usize = 4;
+const TIME_BYTES: usize = size_of::<u64>() + CHECKSUM_BYTES;
 
 /// The room that is set aside for a record. It covers the longest encoding, and the length of a list.
 pub const RECORD_BYTES: u64 = 88;
@@ -63,12 +65,14 @@ pub struct Batch {
     pub start: Position,
     pub buffer: AlignedBuffer,
     pub records: Vec<Record>,
+    /// What follows the records, once it is sealed.
+    padding_bytes: usize,
 }
 
 impl Batch {
     pub fn begin(start: Position, mut buffer: AlignedBuffer) -> Self {
         buffer.resize(HEADER_BYTES as usize);
-        Self { start, buffer, records: Vec::new() }
+        Self { start, buffer, records: Vec::new(), padding_bytes: 0 }
     }
 
     pub fn end(&self) -> Position {
@@ -80,7 +84,9 @@ impl Batch {
         let records = codec::encode(&self.records);
         assert!(records.len() as u64 <= self.records.len() as u64 * RECORD_BYTES, "records fit their room");
         self.buffer.extend_from_slice(&records);
-        self.buffer.resize(batch_bytes(geometry, payload_bytes, self.records.len() as u64) as usize);
+        let bytes = batch_bytes(geometry, payload_bytes, self.records.len() as u64) as usize;
+        self.padding_bytes = bytes - self.buffer.len();
+        self.buffer.resize(bytes);
 
         let (checksum, fields) = self.buffer[..HEADER_BYTES as usize].split_at_mut(CHECKSUM_BYTES);
         let mut unfilled = &mut *fields;
@@ -91,6 +97,26 @@ impl Batch {
         unfilled.put_u32_le(Checksum::of(&records).0);
         checksum.copy_from_slice(&Checksum::of(fields).0.to_le_bytes());
     }
+
+    /// Only records whose numbers are all near their limits leave no room for it.
+    pub fn date(&mut self, time: Timestamp) {
+        if self.padding_bytes >= TIME_BYTES {
+            *self.buffer.last_chunk_mut().expect("it is sealed") = encode_time(time);
+        }
+    }
+}
+
+fn encode_time(time: Timestamp) -> [u8; TIME_BYTES] {
+    let (mut encoded, time) = ([0; TIME_BYTES], time.0.to_le_bytes());
+    let mut unfilled = &mut encoded[..];
+    unfilled.put_slice(&time);
+    unfilled.put_u32_le(Checksum::of(&time).0);
+    encoded
+}
+
+fn decode_time(padding: &[u8]) -> Option<Timestamp> {
+    let encoded = padding.last_chunk::<TIME_BYTES>()?;
+    Some(Timestamp((&encoded[..]).get_u64_le())).filter(|time| encode_time(*time) == *encoded)
 }
 
 /// A batch whose header was read back intact.
@@ -101,6 +127,7 @@ pub struct Found {
     pub records: Vec<Record>,
     /// Those of `records` whose bytes are damaged.
     pub spoiled: Vec<Record>,
+    pub written: Option<Timestamp>,
 }
 
 impl Found {
@@ -123,7 +150,8 @@ impl Found {
         let spoiled =
             records.iter().filter(|record| !record.matches(payload(record.extent))).cloned().collect();
         let end = Position(start.0 + batch_bytes(geometry, payload_bytes as u64, records.len() as u64));
-        Some(Self { start, end, records, spoiled })
+        let padding = HEADER_BYTES as usize + payload_bytes + records_bytes..(end.0 - start.0) as usize;
+        Some(Self { start, end, records, spoiled, written: bytes.get(padding).and_then(decode_time) })
     }
 
     pub fn is_intact(&self) -> bool {

@@ -76,7 +76,7 @@ impl Deployment {
         }
         let mut backup = OfflineBackup {
             folders,
-            log_servers: self.cluster.log_servers.len(),
+            log_servers: Some(self.cluster.log_servers.len()),
             accepts_loss: false,
             storage: serve(&desk, 1, &self.backend).await,
             storage_folder: None,

@@ -130,7 +130,8 @@ fn log_servers_that_the_keepers_name_are_missed_though_the_count_leaves_them_out
         let rig = Rig::start(&world, tuning, 3).await;
         rig.write(KEYS, 10).await.unwrap();
         rig.deployment.stop_for_good();
-        let miscount = |it: &mut OfflineBackup| (it.folders, it.log_servers) = (it.folders[..3].into(), 4);
+        let miscount =
+            |it: &mut OfflineBackup| (it.folders, it.log_servers) = (it.folders[..3].into(), Some(4));
         require_refusal(&rig, "a further log server: log-3, log-4", miscount).await;
     });
 }
@@ -139,15 +140,76 @@ fn log_servers_that_the_keepers_name_are_missed_though_the_count_leaves_them_out
 fn log_servers_that_have_been_busy_and_are_not_counted_are_missed() {
     World::run(0, async |world| {
         let rig = Rig::start(&world, Tuning::default(), 3).await;
+        let disks = Vec::from_iter(rig.deployment.cluster.log_servers.iter().map(|it| it.node.disk()));
+        let old = Vec::from_iter(disks.iter().map(|it| it.copy()));
         for _ in 0..60 {
             rig.write(1, 10).await.unwrap();
             world.sleep(SECOND).await;
         }
         rig.deployment.stop_for_good();
         event_bytes(back_up(&rig, |_| {}).await);
-        let miscount = |it: &mut OfflineBackup| (it.folders, it.log_servers) = (it.folders[..2].into(), 2);
+        let miscount =
+            |it: &mut OfflineBackup| (it.folders, it.log_servers) = (it.folders[..2].into(), Some(2));
         require_refusal(&rig, "a further log server", miscount).await;
+        disks.iter().zip(&old).take(2).for_each(|(disk, old)| disk.restore(old));
+        require_refusal(&rig, "one of them is old", |it| it.log_servers = None).await;
     });
+}
+
+#[test]
+fn the_folders_say_which_servers_are_missing_without_a_count() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        tuning.shape.log_servers = 5;
+        let rig = Rig::start(&world, tuning, 3).await;
+        rig.write(KEYS, 10).await.unwrap();
+        rig.deployment.stop_for_good();
+        let first = |count| {
+            move |it: &mut OfflineBackup| (it.folders, it.log_servers) = (it.folders[..count].into(), None)
+        };
+        let whole = back_up(&rig, first(5)).await.unwrap();
+        assert!(!whole.coverage.as_ref().unwrap().rests_on_count);
+        assert_eq!(event_bytes(back_up(&rig, first(4)).await), event_bytes(Ok(whole)));
+        require_refusal(&rig, r#"among them ["log-3", "log-4"]"#, first(3)).await;
+    });
+}
+
+#[test]
+fn no_count_makes_up_for_the_keepers_files() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning::default(), 3).await;
+        rig.write(KEYS, 10).await.unwrap();
+        rig.deployment.stop_for_good();
+        for disk in rig.deployment.cluster.log_servers.iter().map(|it| it.node.disk()) {
+            ["keeper-a", "keeper-b"].into_iter().for_each(|it| disk.lose_file(it));
+        }
+        require_refusal(&rig, "none of these folders is a keeper's", |_| {}).await;
+    });
+}
+
+#[test]
+fn old_copies_are_called_whole_only_up_to_their_own_time() {
+    for old_folders in [0, 2, 3] {
+        World::run(0, async |world| {
+            let rig = Rig::start(&world, Tuning::default(), 3).await;
+            let (servers, now) = (&rig.deployment.cluster.log_servers, || world.env().wall_clock());
+            let (mut times, mut old) = (Vec::new(), Vec::new());
+            for _ in 0..2 {
+                world.sleep(2 * SECOND).await;
+                old = Vec::from_iter(servers.iter().map(|it| it.node.disk().copy()));
+                world.sleep(2 * SECOND).await;
+                times.push(now());
+                world.sleep(SECOND).await;
+                rig.stream.writer().write("key", "event").await.unwrap().await.unwrap();
+            }
+            world.sleep(SECOND).await;
+            rig.deployment.stop_for_good();
+            servers.iter().zip(&old).take(old_folders).for_each(|(it, old)| it.node.disk().restore(old));
+            let saved = back_up(&rig, |it| it.log_servers = None).await.unwrap();
+            let until = saved.coverage.unwrap().whole_until.unwrap();
+            assert_eq!(times.partition_point(|it| *it < until), if old_folders == 0 { 2 } else { 1 });
+        });
+    }
 }
 
 /// Each log's servers are set back in turn, so that it ends without a trace of the commits that the others know of.
