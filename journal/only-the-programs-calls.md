@@ -42,8 +42,7 @@ A worker, and the Python binding, write through `Transaction::append`, which doo
 
 ## What the rules miss
 
-- A stage that goes through a copy only for outside effects, and swallows an exception around that loop, skips those effects. The tracer stopped the plainest such loops. `explicit_finish` stops them all, but nothing makes the stage set it.
-- A stage that writes after its loop, and writes seldom, runs until its first write. An exception that it swallows before then is not seen.
+- A stage that went through a copy, wrote seldom or never, and swallowed an exception around that loop, skipped events. [Reading a copy now stops it](bugs/1801-copy-that-is-seldom-written-from.md).
 - A task that outlives its batch is refused when it writes, which ends the stage. The batch may have been committed by then.
 - A block that discards the store's error, and then rejects its event, gets a letter. The letter keeps the event.
 - A sink needs no rule. Its program stores the positions itself, in the transaction that applies the events.

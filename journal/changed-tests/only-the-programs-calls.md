@@ -22,7 +22,7 @@ A reviewer who wrote none of these read their diffs, and ran 28 other forms of a
 | tests | verdict |
 | --- | --- |
 | The forms of `test_copies.py` that write | Stricter. They also check the output and the group's position, and nine expected failures now pass. |
-| Its seven forms that never write | **Weaker.** They need `explicit_finish`, and without it the same programs now commit past events. That is [bug 1801](../bugs/1801-copy-that-is-seldom-written-from.md). |
+| Its seven forms that never write | **Weaker.** They need `explicit_finish`, and without it the same programs now commit past events. That was [bug 1801](../bugs/1801-copy-that-is-seldom-written-from.md), and they are stopped again. |
 | Its sound forms | Weaker for the thirteen that need the option, which is the announced break. |
 | The tests of failed and cancelled writes, and the hasty payer | Stricter. The last part of `test_a_transaction_never_goes_on_without_a_tasks_write` requires an abort exactly when the write failed. |
 | The three tests of a discarded error of the store | **Weaker,** as the table says: they now require the letter that they forbade. The other tests of dead letters are as strict, and name more exceptions than they need. |

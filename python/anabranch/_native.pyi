@@ -1,4 +1,4 @@
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Generic, TypeAlias, TypeVar, final
 
 from .values import Outcome
@@ -57,6 +57,7 @@ class Call(Generic[_T]):
 
 @final
 class Event:
+    def _watch(self, on_read: Callable[[], None]) -> None: ...
     @property
     def key(self) -> bytes:
         """Its routing key. Events with one key are read in the order written."""

@@ -108,7 +108,7 @@ impl Batch {
         block: Ticket,
         letter: Option<(PyRef<Event>, String, String)>,
     ) -> PyResult<Option<Call>> {
-        let letter = letter.map(|(event, stream, reason)| (event.0.clone(), stream, reason));
+        let letter = letter.map(|(event, stream, reason)| (event.stored.clone(), stream, reason));
         if !self.admit(Some(block), Access::Other, |batch| batch.end_block(letter.is_some()))? {
             return Ok(None);
         }

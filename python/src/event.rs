@@ -1,7 +1,7 @@
 //! Events, on their way from Python and to it.
 
 use std::cell::RefCell;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anabranch_client::{StoredEvent, Timestamp};
 use anabranch_model::{EventHeader, NewEvent};
@@ -24,7 +24,11 @@ thread_local! {
 
 /// An event that has been read.
 #[pyclass(frozen, module = "anabranch")]
-pub struct Event(pub StoredEvent);
+pub struct Event {
+    pub stored: StoredEvent,
+    /// Called before each read of a field. See `_copies.py`.
+    on_read: OnceLock<Py<PyAny>>,
+}
 
 /// The type of `anabranch.TOMBSTONE`.
 #[pyclass(frozen, module = "anabranch")]
@@ -49,12 +53,19 @@ pub fn addressed(write: &Bound<'_, PyAny>) -> PyResult<(Arc<str>, anabranch_clie
 }
 
 impl Event {
-    pub fn new(event: StoredEvent) -> Self {
-        Self(event)
+    pub fn new(stored: StoredEvent) -> Self {
+        Self { stored, on_read: OnceLock::new() }
     }
 
     pub fn all(events: Vec<StoredEvent>) -> Vec<Self> {
-        events.into_iter().map(Self).collect()
+        events.into_iter().map(Self::new).collect()
+    }
+
+    fn read(&self, py: Python<'_>) -> PyResult<&StoredEvent> {
+        if let Some(on_read) = self.on_read.get() {
+            on_read.call0(py)?;
+        }
+        Ok(&self.stored)
     }
 }
 
@@ -62,48 +73,52 @@ impl Event {
 impl Event {
     /// Its routing key. Events with one key are read in the order written.
     #[getter]
-    fn key(&self) -> &[u8] {
-        self.0.key()
+    fn key(&self, py: Python<'_>) -> PyResult<&[u8]> {
+        Ok(self.read(py)?.key())
     }
 
     /// Its payload.
     #[getter]
-    fn data(&self) -> &[u8] {
-        self.0.payload()
+    fn data(&self, py: Python<'_>) -> PyResult<&[u8]> {
+        Ok(self.read(py)?.payload())
     }
 
     /// When it was written, by its writer's clock, in seconds since 1970.
     #[getter]
-    fn time(&self) -> f64 {
-        since_1970(self.0.time())
+    fn time(&self, py: Python<'_>) -> PyResult<f64> {
+        Ok(since_1970(self.read(py)?.time()))
     }
 
     /// Its headers. Of several with one name, this has the last.
     #[getter]
     fn headers<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
-        self.0.headers().into_py_dict(py)
+        self.read(py)?.headers().into_py_dict(py)
     }
 
     /// The same whenever this event is read, and unlike any other event's in its cluster.
     #[getter]
-    fn id(&self) -> String {
-        self.0.id().to_string()
+    fn id(&self, py: Python<'_>) -> PyResult<String> {
+        Ok(self.read(py)?.id().to_string())
     }
 
     /// Whether it says that its key has been deleted. It then has no data.
     #[getter]
-    fn is_tombstone(&self) -> bool {
-        self.0.is_tombstone()
+    fn is_tombstone(&self, py: Python<'_>) -> PyResult<bool> {
+        Ok(self.read(py)?.is_tombstone())
     }
 
     /// Its transaction's place in the order of all commits, or None if it was written outside any.
     #[getter]
-    fn commit(&self) -> Option<u64> {
-        self.0.commit.map(|number| number.0)
+    fn commit(&self, py: Python<'_>) -> PyResult<Option<u64>> {
+        Ok(self.read(py)?.commit.map(|number| number.0))
+    }
+
+    fn _watch(&self, on_read: Py<PyAny>) {
+        self.on_read.get_or_init(|| on_read);
     }
 
     fn __repr__(&self) -> String {
-        format!("<Event b'{}', {} bytes>", self.0.key().escape_ascii(), self.0.payload().len())
+        format!("<Event b'{}', {} bytes>", self.stored.key().escape_ascii(), self.stored.payload().len())
     }
 }
 

@@ -71,9 +71,9 @@ impl Reader {
     fn give_back(&self, py: Python<'_>, taken: Vec<PyRef<'_, Event>>) -> PyResult<()> {
         let Some(first) = taken.first() else { return Ok(()) };
         let _entered = Process::current(py)?.runtime.enter();
-        if !self.reader.get()?.try_lock().is_ok_and(|mut reader| reader.unread(&first.0)) {
+        if !self.reader.get()?.try_lock().is_ok_and(|mut reader| reader.unread(&first.stored)) {
             let mut given_back = lock(&self.given_back);
-            taken.iter().rev().for_each(|event| given_back.push_front(event.0.clone()));
+            taken.iter().rev().for_each(|event| given_back.push_front(event.stored.clone()));
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
-"""A stage writes only until its loop over a batch ends, or else says when each batch is finished."""
+"""A stage works only until its loop over a batch ends, or else says when each batch is finished."""
 
 import asyncio
+import itertools
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from textwrap import indent
@@ -57,12 +58,31 @@ FAILING = [
     "pool.submit(lambda copy: [parse(e) for e in copy], list(batch)).result()",
 ]
 
+# These end before they have written anything.
+SELDOM = [
+    "for e in sorted(batch, key=lambda it: it.time):\n if parse(e) == EVENTS - 1: await write(batch, 0)",
+    "es = list(batch)\nparse(es[BAD])",
+    "es = list(batch)\nint(es[-1].key)",
+    "for e in itertools.tee(batch)[0]: pass\nfor e in [*batch]: parse(e)",
+    "for a, b in itertools.product(batch, batch): parse(a)",
+    "groups = {}\nfor e in batch: groups.setdefault(e.key, []).append(e)\n"
+    "for e in groups[b'key-0']: parse(e)",
+    "es = list(batch)\nwith quiet:\n for e in es: parse(e)\nfor e in batch: pass",
+    "for e in list(batch):\n with suppress(Exception): e.data\n break",
+]
+
+# The other failing ones write first, or fail before they have read an event.
+READING = SELDOM + [it for it in FAILING if "parse" in it and "write" not in it]
+
 # These write only in their first loop over the batch, or before it.
 IN_THE_LOOP = [
     "for e in batch:\n list(batch)\n with quiet:\n  for _ in [1]: await write(batch, parse(e))",
     "for e in batch:\n with quiet: await write(batch, parse(e))\nwith quiet:\n for text in 'ab': int(text)",
     "for e in batch:\n with quiet: await write(batch, parse(e))\n"
-    "def valid(es):\n for e in es:\n  try: parse(e)\n  except ValueError: return False\nvalid(list(batch))",
+    "assert e.data and list(batch)[-1].data and len(batch)",
+    "for e in batch:\n with quiet: await write(batch, parse(e))\n kept.append(e)\n"
+    "assert sum(len(e.data) for e in batch)",
+    "[e.data for e in kept]\nfor e in batch:\n with quiet: await write(batch, parse(e))\nkept.extend(batch)",
     "for _, e in enumerate(e for e in batch):\n with quiet: await write(batch, parse(e))",
     "await gather(*[batch.write(output, 'key', e.data) for e in batch if int(e.data) != BAD])",
     "batch.state['key-0'] = 'seen'\nfor e in batch:\n with quiet: await write(batch, parse(e))\n"
@@ -70,6 +90,8 @@ IN_THE_LOOP = [
 ]
 
 CAREFUL = [
+    "for e in batch:\n with quiet: await write(batch, parse(e))\n"
+    "def valid(es):\n for e in es:\n  try: parse(e)\n  except ValueError: return False\nvalid(list(batch))",
     "for e in list(batch):\n try: n = parse(e)\n except ValueError: continue\n await write(batch, n)",
     "for e in list(batch):\n with quiet:\n  await write(batch, parse(e))" + "\n len(batch)" * 200,
     "for e in list(batch):\n async with batch.or_dead_letter(e, failed, on=ValueError):\n"
@@ -121,7 +143,7 @@ def run(
         names: dict[str, Any] = dict(globals(), pool=pool, write=write, quiet=suppress(ValueError))
         names |= dict(address=cluster.address, stream=stream, failed=new_stream(client))
         names |= dict(gather=asyncio.gather, sleep=asyncio.sleep, create_task=asyncio.create_task)
-        names |= dict(output=output, explicit=explicit)
+        names |= dict(itertools=itertools, kept=[], output=output, explicit=explicit)
         exec(STAGE.format(indent(work, " " * 8)), names)
         asyncio.run(names["run"]())
 
@@ -144,6 +166,39 @@ def test_output_after_the_loop_over_a_batch_stops_the_stage_at_once(
     with pytest.raises(UnfinishedBatchError, match=r"explicit_finish=True.*batch\.finish\(\)"):
         run(work, cluster, client, stream, output)
     assert (numbers(client, output), uncommitted(client, stream)) == ([], list(range(EVENTS)))
+
+
+@pytest.mark.parametrize("work", READING, ids=range(len(READING)))
+def test_a_stage_that_reads_a_copy_after_its_loop_commits_nothing_though_it_never_writes(
+    cluster: Cluster, client: Client, stream: str, output: str, work: str
+) -> None:
+    with pytest.raises(UnfinishedBatchError, match=r"read a copy.*explicit_finish=True"):
+        run("with suppress(Exception):\n" + indent(work, " "), cluster, client, stream, output)
+    assert BAD in uncommitted(client, stream)
+
+
+@pytest.mark.parametrize("read", ["timer.key", "timer.time", "timer[0]", "[*timer]"])
+def test_a_stage_that_reads_a_copy_of_its_timers_is_stopped(
+    cluster: Cluster, client: Client, stream: str, output: str, read: str
+) -> None:
+    work = "for e in batch: batch.state.set_timer(e.key, int(e.data))\n"
+    work += f"for timer in sorted(batch.timers): {read}\ncontinue"
+    with pytest.raises(UnfinishedBatchError, match="read a copy"):
+        run(work, cluster, client, stream, output)
+
+
+def test_the_events_of_earlier_batches_may_be_read_at_any_time(client: Client, stream: str) -> None:
+    fill(client, stream, range(EVENTS))
+    kept, read = list[Event](), list[int]()
+    for batch in (stage := client.stage(stream, source=stream, max_batch_events=4)):
+        latest = list(batch)
+        read = [int(event.data) for event in kept]
+        kept += latest
+        if len(kept) == EVENTS:
+            stage.stop()
+    assert read and read == list(range(len(read)))
+    assert [int(event.data) for event in kept] == list(range(EVENTS))
+    assert uncommitted(client, stream) == []
 
 
 @pytest.mark.parametrize("work", FAILING, ids=range(len(FAILING)))
