@@ -1,6 +1,6 @@
 # Bug 1860: a late answer is counted against a new lane of the same segment
 
-This bug is **open**. By reading it loses nothing, since the segment is sealed and has given its last word. The code is the same in 0.3.0.
+By reading it lost nothing, since the segment is sealed and has given its last word. The code is the same in 0.3.0.
 
 ## How it showed
 
@@ -16,6 +16,9 @@ A trace of the writer's answers showed this order:
 
 In a release build the count wraps, so those events seem unanswered until they leave the lane. A writer that stops meanwhile waits for its deadline, and calls them unknown.
 
-## The fix to make
+## Fix
 
-Do not let a fetched map bring back a segment that a patch has replaced. Or have a lane ignore the answers of passes before its first, for which a probe needs a pass too. `writer/tests/late_maps.rs` is the place for its test.
+A lane ignores the answers of passes before its first, and a probe now names its pass too. That holds however a segment comes back.
+Keeping a fetched map from undoing a patch would need a record of what each patch and each traced map has replaced.
+
+The test is `a_late_answer_is_not_counted_against_a_later_lane_of_its_segment`.

@@ -108,12 +108,20 @@ pub struct OutgoingAppend {
 #[derive(Clone, Copy, Debug)]
 pub struct InFlightAppend {
     pub append: Append,
-    /// `None` for a probe.
-    pub pass: Option<Pass>,
+    /// Its lane's, when it was sent.
+    pub pass: Pass,
+    /// A probe repeats its lane's oldest event, and is no part of the pass.
+    pub is_probe: bool,
+}
+
+impl InFlightAppend {
+    pub fn is_part_of(&self, pass: Pass) -> bool {
+        self.pass == pass && !self.is_probe
+    }
 }
 
 /// One run through a lane's events. Bad news about an earlier pass has been acted on already.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pass(u64);
 
 impl Pass {

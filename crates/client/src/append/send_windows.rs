@@ -146,7 +146,7 @@ impl<L: Copy + Ord> SendWindows<L> {
     /// Notes an answer. `served` says that it came from a container that is taking appends.
     pub fn answered(&mut self, ticket: InFlightAppend, served: bool, now: Instant) {
         let Some(Held { gate, .. }) = self.held.get_mut(&ticket.append.container) else { return };
-        let (bytes, is_probe) = (ticket.append.bytes, ticket.pass.is_none());
+        let (bytes, is_probe) = (ticket.append.bytes, ticket.is_probe);
         match gate {
             // A throttled host answers what it queued long ago while it refuses all that is new.
             Gate::Shut { .. } if served && is_probe => *gate = Gate::ajar(now),
@@ -238,7 +238,8 @@ mod tests {
                 source,
                 caller: Default::default(),
             },
-            pass,
+            pass: pass.unwrap_or_default(),
+            is_probe: pass.is_none(),
         }
     }
 

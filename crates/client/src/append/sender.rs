@@ -333,7 +333,7 @@ impl<A: Appender> AppendSender<A> {
             state.last_error = Some(error.clone());
         } else if !outcomes.contains(&Outcome::Stale) {
             budget.on_success();
-            if tickets[0].pass.is_none() {
+            if tickets[0].is_probe {
                 budget.refund(Purpose::Retry(Some(container)));
             }
         }
@@ -450,9 +450,9 @@ fn judge(reply: &Result<Written>) -> Answer {
 /// Probes are not traffic, or an outage would make every terminal heavy. Transactions are always heavy.
 fn need(first: InFlightAppend, bytes: usize) -> Need<'static> {
     let container = first.append.container;
-    match (first.append.source, first.pass) {
-        (Source::Writer(_), Some(_)) => Need::Traffic(container, bytes),
-        (Source::Writer(_), None) => Need::Relay(container),
+    match (first.append.source, first.is_probe) {
+        (Source::Writer(_), false) => Need::Traffic(container, bytes),
+        (Source::Writer(_), true) => Need::Relay(container),
         _ => Need::Owner(container),
     }
 }

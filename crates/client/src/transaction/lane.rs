@@ -130,16 +130,14 @@ impl Lane {
         max_defer: Duration,
         outgoing_appends: &mut Vec<OutgoingAppend>,
     ) {
-        let (wanted, pass) = match send_limit {
+        let wanted = match send_limit {
             _ if self.sent == self.appends.len() => return,
-            SendLimit::All => {
-                (std::mem::replace(&mut self.sent, self.appends.len())..self.sent, Some(self.pass))
-            }
+            SendLimit::All => std::mem::replace(&mut self.sent, self.appends.len())..self.sent,
             SendLimit::One => {
                 self.sent += 1;
-                (self.sent - 1..self.sent, Some(self.pass))
+                self.sent - 1..self.sent
             }
-            SendLimit::Probe => (0..1, None),
+            SendLimit::Probe => 0..1,
         };
         self.is_deferrable = !max_defer.is_zero();
         let Part { number: part, container, length: mut offset, .. } = self.part;
@@ -165,7 +163,11 @@ impl Lane {
                     caller: Default::default(),
                 };
                 outgoing_appends.push(OutgoingAppend {
-                    ticket: InFlightAppend { append, pass },
+                    ticket: InFlightAppend {
+                        append,
+                        pass: self.pass,
+                        is_probe: send_limit == SendLimit::Probe,
+                    },
                     body: vec![bytes.clone()],
                     max_defer,
                 });
@@ -189,7 +191,7 @@ impl Lane {
     }
 
     pub fn is_current(&self, ticket: InFlightAppend) -> bool {
-        ticket.pass == Some(self.pass)
+        ticket.is_part_of(self.pass)
     }
 
     /// Splits the appends between events. Tells whether any was, in which case the lane must start again.

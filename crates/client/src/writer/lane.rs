@@ -96,6 +96,8 @@ pub struct Lane {
     /// How many of them this pass has sent.
     sent: usize,
     pub pass: Pass,
+    /// Appends of earlier passes were another lane's. A map that comes late can bring a segment back for the same events.
+    first_pass: Pass,
     /// Appends are no larger than this, unless one event is.
     pub append_bytes: usize,
     /// Its unsent events wait for the answers to those before them.
@@ -109,6 +111,7 @@ impl Lane {
             events: VecDeque::with_capacity(1),
             sent: 0,
             pass,
+            first_pass: pass,
             append_bytes: MAX_APPEND_BYTES,
             is_held_back: false,
         }
@@ -190,14 +193,22 @@ impl Lane {
             sequenced.oldest_stamp = sequenced.oldest_stamp.min(pending.stamp);
             sequenced.newest_stamp = sequenced.newest_stamp.max(pending.stamp);
         }
-        let pass = (send_limit != SendLimit::Probe).then(|| {
+        let (pass, is_probe) = (self.pass, send_limit == SendLimit::Probe);
+        if !is_probe {
             self.sent += body.len();
-            self.pass
-        });
+        }
         let Segment { id: segment, container, .. } = self.segment;
         let source = Source::Writer(sequenced);
         let append = Append { container, segment, bytes: bytes as u32, source, caller: Default::default() };
-        Some(OutgoingAppend { ticket: InFlightAppend { append, pass }, body, max_defer: Duration::ZERO })
+        Some(OutgoingAppend {
+            ticket: InFlightAppend { append, pass, is_probe },
+            body,
+            max_defer: Duration::ZERO,
+        })
+    }
+
+    pub fn has_sent(&self, ticket: InFlightAppend) -> bool {
+        ticket.pass >= self.first_pass
     }
 
     /// Notes that an append was answered. Tells whether any of its events is in doubt.

@@ -23,8 +23,8 @@ use super::lone::{LoneWrite, LoneWrites};
 use super::queue::{Failure, Queue, WriterSegments};
 use super::tally::Tally;
 use crate::append::{
-    Appender, Bid, InFlightAppend, Layout, LookedUp, Lookup, OutgoingAppend, Pass, Probing, SendLimit,
-    SendWindows, Stored, smaller_append_bytes,
+    Appender, Bid, InFlightAppend, Layout, LookedUp, Lookup, OutgoingAppend, Probing, SendLimit, SendWindows,
+    Stored, smaller_append_bytes,
 };
 use crate::transport::{Sent, StoreClock};
 use crate::tuning::BUSY_WRITER_FACTOR;
@@ -237,9 +237,11 @@ impl Writers {
             return;
         }
         let Some(queue) = self.queues.get_mut(&append.writer) else { return };
-        let Some(lane) = queue.lane(ticket.append.segment) else { return };
+        let Some(lane) = queue.lane(ticket.append.segment).filter(|lane| lane.has_sent(ticket)) else {
+            return;
+        };
         let (segment, saved_before) = (lane.segment, self.saved.len());
-        let verdict = judge(lane, append, ticket.pass, outcome, &mut self.saved);
+        let verdict = judge(lane, append, ticket, outcome, &mut self.saved);
         let saved = &self.saved[saved_before..];
         if let (Some(tally), &Outcome::Mark(mark)) = (&mut self.writer_segments.tally, outcome) {
             tally.note_answer(segment.container, append, mark, saved);
@@ -454,7 +456,7 @@ impl Appender for Writers {
 fn judge(
     lane: &mut Lane,
     append: &Sequenced,
-    pass: Option<Pass>,
+    ticket: InFlightAppend,
     outcome: &Outcome,
     saved: &mut Vec<Pending>,
 ) -> LaneAction {
@@ -463,7 +465,7 @@ fn judge(
     if let Some(append_bytes) = smaller_append_bytes(outcome) {
         lane.append_bytes = append_bytes;
     }
-    let (leads, current) = (lane.is_led_by(append), pass == Some(lane.pass));
+    let (leads, current) = (lane.is_led_by(append), ticket.is_part_of(lane.pass));
     match outcome {
         &Outcome::Mark(Mark { sequence, sealed, .. }) => {
             lane.take_through(sequence, saved);

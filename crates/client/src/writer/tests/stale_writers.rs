@@ -32,7 +32,7 @@ fn pauses_behind_stale_writers(count: u8) -> usize {
         let outgoing_appends = sound.writers.take(now);
         assert!(!outgoing_appends.is_empty(), "a writer is stuck");
         for outgoing in outgoing_appends {
-            pauses += usize::from(outgoing.ticket.pass.is_none());
+            pauses += usize::from(outgoing.ticket.is_probe);
             sound.writers.answer(now, outgoing.ticket, store.append(&outgoing));
         }
     }
@@ -55,7 +55,7 @@ fn a_writer_whose_new_stamps_are_refused_too_goes_on_probing() {
     for turn in 0..4 {
         now += SECOND;
         let ticket = life.writers.take(now)[0].ticket;
-        assert_eq!(ticket.pass.is_none(), turn > 0, "all but the first append are probes");
+        assert_eq!(ticket.is_probe, turn > 0, "all but the first append are probes");
         life.writers.answer(now, ticket, Outcome::Stale);
     }
 }
