@@ -21,8 +21,8 @@ A seeded test draws slow transactions, scales, passes, times and cuts. It requir
 Three checks guarded against starting a group at a time that retention had passed ([bug 1183](bugs/1183-slow-transaction-hides-a-lost-time.md)). Only the newest rests on evidence: the latest date among the expired events, which containers report with each cut.
 The other two refused safe times ([bug 1702](bugs/1702-safe-time-is-refused.md)), and are deleted.
 
-A stream that is older than that record has nothing to show until its head moves, so it refuses every time until then. Afterwards its unrecorded events count as dated at the head's cut.
-An event that an old release stored with a date beyond even that, and sealed or removed before the upgrade, has left no trace. We weighed refusing times on such streams for good, and judged that it would break far more programs than it could save.
+A stream that is older than that record refuses every time, once it has lost events. An event that an old release stored with a date far ahead, and sealed or removed before the upgrade, has left no trace.
+At first such events counted as dated at the head's cut, so that programs which start at a time would go on working. That was an inference again, and could start a group without such an event. Those programs must now give the time's position.
 
 ## A lag of 0
 

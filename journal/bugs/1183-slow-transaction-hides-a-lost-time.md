@@ -36,4 +36,4 @@ Cuts and seals from before an upgrade from 0.2.0 was finalised have no times. On
 
 `a_group_is_refused_the_time_of_an_event_that_expired_after_a_restore` passes without the times from the backup's index, so no test needs that step yet.
 
-The first two checks have since [been deleted](../whole-or-refused.md), and a head without a recorded time refuses every time.
+The first two checks have since [been deleted](../whole-or-refused.md), and a stream from before 0.3.0 refuses every time once it has lost events. The head's time is no longer sent, so 0.3.0's clients refuse too.

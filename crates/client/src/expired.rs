@@ -1,6 +1,6 @@
 //! Finds out whether a stream's head has passed any events. It may also have passed only segments without events.
 
-use anabranch_model::{Epoch, Error, KeyRange, Offset, Place, Position, Result, Timestamp};
+use anabranch_model::{CommitNumber, Epoch, Error, KeyRange, Offset, Place, Position, Result, Timestamp};
 use anabranch_wire::calls::control::GetSegments;
 
 use crate::reader::time::Found;
@@ -28,13 +28,20 @@ pub async fn first_after(source: &Stream, start: &Position, head: &Position) -> 
 pub async fn require_none_since(source: &Stream, time: Timestamp, start: &Position) -> Result<()> {
     let Some(head) = head_past_events(source).await? else { return Ok(()) };
     let stream = source.describe().await?;
-    let latest_expired = match stream.last_shared_commit {
-        Some(_) => stream.latest_expired.or(Some(Timestamp(0))),
-        // The stream is older than the record of its events' times, which lacks the segments that were sealed by then.
-        None => stream.latest_expired.zip(stream.head_time).map(|(dated, stored)| dated.max(stored)),
-    };
-    let is_safe = latest_expired.is_some_and(|latest| time > latest) && !position::is_behind(start, &head);
-    is_safe.then_some(()).ok_or_else(|| refusal(source))
+    match latest_expired(stream.last_shared_commit, stream.latest_expired) {
+        Some(latest) if time > latest && !position::is_behind(start, &head) => Ok(()),
+        Some(_) => Err(refusal(source, "give a later time, or")),
+        None => Err(refusal(source, "it is older than release 0.3.0, so no time is known to be safe;")),
+    }
+}
+
+/// No expired event has a later time. That is not known of a stream from before such times were recorded, which has no
+/// `last_shared_commit` either: its record lacks the events that had been sealed or removed by then, however they were dated.
+fn latest_expired(
+    last_shared_commit: Option<CommitNumber>,
+    recorded: Option<Timestamp>,
+) -> Option<Timestamp> {
+    last_shared_commit.map(|_| recorded.unwrap_or_default())
 }
 
 /// The head, if retention may have moved it past any event.
@@ -51,9 +58,9 @@ async fn head_past_events(source: &Stream) -> Result<Option<Position>> {
     }
 }
 
-fn refusal(source: &Stream) -> Error {
+fn refusal(source: &Stream, advice: &str) -> Error {
     Error::Invalid(format!(
-        "retention may have removed events of that time or later from {}; give a later time, or start or reset the \
+        "retention may have removed events of that time or later from {}; {advice} start or reset the \
          group at the head or at that time's position, to go on with the events that are kept",
         source.name()
     ))
@@ -62,4 +69,16 @@ fn refusal(source: &Stream) -> Error {
 async fn first_between(source: &Stream, from: &Position, until: Position) -> Result<Option<StoredEvent>> {
     let (from, until) = (Start::At(from.clone()), Some(until));
     source.reader(ReadOptions { from, until, ..ReadOptions::default() }).await?.next_event().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_time_is_safe_in_a_stream_whose_earliest_events_have_no_recorded_times() {
+        let (tracked, recorded) = (Some(CommitNumber(0)), Some(Timestamp(7)));
+        assert_eq!([recorded, None].map(|it| latest_expired(None, it)), [None, None]);
+        assert_eq!([recorded, None].map(|it| latest_expired(tracked, it)), [recorded, Some(Timestamp(0))]);
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use anabranch_model::Level;
+use anabranch_model::{Level, Timestamp};
 use anabranch_schema::Changes;
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,9 @@ fn changes() -> Changes {
         .dispensable("ChangeWriter", "force")
         .added("TokenDescription", "suspended")
         .dispensable("TokenDescription", "suspended")
+        // Without it, clients refuse to start a group at a time in a stream of 0.2.0's that has lost events.
+        .dropped("StreamDescription", "head_time")
+        .reverted("StreamDescription", "head_time", |()| Some(None::<Timestamp>))
         .dropped("events::Registration", "inherited")
         .reverted("events::Registration", "inherited", |()| Some(Vec::<EventSample>::new()))
         .converted("WriterFact", "FirstEvent", |_: EventSample| WriterFact::nothing())

@@ -296,7 +296,6 @@ impl Leader {
                 segments: segments.collect(),
                 containers: self.state().placement.seats.len() as u32,
                 last_shared_commit: stream.last_shared_commit,
-                head_time: Some(stream.head_time(self.uptime, self.context.env.wall_clock())),
                 lacking: self.containers_that_lack_commits(stream),
                 latest_expired: stream.latest_expired(),
             }

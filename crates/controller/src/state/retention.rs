@@ -160,11 +160,6 @@ impl Stream {
         self.retained.newest().bytes
     }
 
-    /// When the head's cut was taken, at the latest, since uptime runs slow.
-    pub fn head_time(&self, now: Uptime, wall: Timestamp) -> Timestamp {
-        Timestamp(wall.0.saturating_sub(now.since(self.retained.head.at).as_micros() as u64))
-    }
-
     pub fn latest_expired(&self) -> Option<Timestamp> {
         self.retained.head.latest
     }

@@ -96,9 +96,7 @@ pub struct StreamDescription {
     /// The last commit that wrote to it and to another stream, changelogs aside. It is 0 if none has, and `None` if that is
     /// not known, as for a changelog or a stream from release 0.2.0.
     pub last_shared_commit: Option<CommitNumber>,
-    /// All that lies before its head had been stored by then, by the leader's clock.
-    pub head_time: Option<Timestamp>,
-    /// No event before its head has a later time. That may leave out those from before an upgrade from 0.2.0 was finalised.
+    /// No event before its head has a later time. It proves nothing of a stream without a `last_shared_commit`.
     pub latest_expired: Option<Timestamp>,
     /// In a read-only cluster, which takes no cuts: the containers that are not known to have all its commits.
     pub lacking: Vec<(ContainerId, Lack)>,
