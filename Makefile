@@ -157,7 +157,7 @@ bench-overload: build-guided
 	@scripts/require etcd
 	scripts/bench-overload $(BENCH)
 
-# What one host carries with 1, 2, 4 and 8 cores. It needs 24 more, five minutes, and 25 GB under TMPDIR. BENCH may give flags.
+# What one host carries with 1, 2, 4 and 8 cores. It needs 24 more, ten minutes, and 30 GB under TMPDIR. BENCH may give flags.
 bench-ceiling: build-guided
 	@scripts/require etcd
 	scripts/bench-ceiling $(BENCH)

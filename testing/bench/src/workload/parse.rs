@@ -104,7 +104,7 @@ impl Workload {
         let end = self.drain_deadline();
         ensure!(!self.duration.is_zero(), "duration_s must be above 0");
         ensure!(end <= LONGEST_RUN, "a run and its drain may take {LONGEST_RUN:?} at most");
-        ensure!(self.hosts >= 3, "three copies need at least 3 hosts");
+        ensure!(self.hosts == 1 || self.hosts >= 3, "hosts must be at least 3, or 1 to measure one host");
         ensure!(self.zones <= self.hosts, "each zone needs a host");
         let events = self.terminals.rate.events_before(self.duration.as_secs_f64());
         let spread = (f64::from(self.terminals.clients) / f64::from(self.terminals.writers)).max(1.0);
