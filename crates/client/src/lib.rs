@@ -88,6 +88,7 @@ pub use worker::{
 pub use writer::{Ack, NamedWriter, WriteCounts, Writer};
 #[doc(hidden)]
 pub use {
+    anabranch_wire::calls::control::Restarts,
     anabranch_wire::calls::events::ChainEnd,
     append::{Chain, ChainedEvent},
     reader::KeyReader,

@@ -46,9 +46,13 @@ async fn expire(broker: &Broker, name: &str) -> Outcome<()> {
     while let Some(events) =
         broker.env.timeout(RETENTION_PATIENCE, reader.next_batch()).await.ok_or_else(stalled)??
     {
-        for stored in events.iter().filter_map(|event| StoredBatch::from_event(event)) {
-            if let Some(end) = offsets.get_mut(stored.partition.index() as usize) {
-                *end = stored.first_offset_after(*end).saturating_add(stored.batch.offsets());
+        for event in events {
+            if let Some(stored) = StoredBatch::from_event(&event)
+                && let Some(end) = offsets.get_mut(stored.partition.index() as usize)
+            {
+                let first =
+                    stored.first_offset_after(topic.restarts.least_offset_in(event.segment).max(*end));
+                *end = first.saturating_add(stored.batch.offsets());
             }
         }
     }

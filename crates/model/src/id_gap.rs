@@ -25,6 +25,8 @@ impl IdGap {
     pub const NAMES: Self = Self { least: 1 << 26, ceiling: EXACT_IN_JSON / 2 };
     /// For transactions and commits. The least is a year of 30,000 a second.
     pub const TRANSACTIONS: Self = Self { least: 1 << 40, ceiling: EXACT_IN_JSON / 2 };
+    /// For a partition's offsets. The least is a year of 500,000 records a second.
+    pub const OFFSETS: Self = Self { least: 1 << 44, ceiling: EXACT_IN_JSON / 2 };
     /// A backup does not have this counter, so it starts from zero. The least is the share of a million leaders.
     pub const REQUESTS: Self = Self { least: 1 << 60, ceiling: u64::MAX };
 
@@ -42,7 +44,7 @@ mod tests {
 
     #[test]
     fn clusters_that_are_restored_from_one_original_begin_far_apart() {
-        for gap in [IdGap::NAMES, IdGap::TRANSACTIONS, IdGap::REQUESTS] {
+        for gap in [IdGap::NAMES, IdGap::TRANSACTIONS, IdGap::OFFSETS, IdGap::REQUESTS] {
             let mut starts = Vec::from_iter((1..=20).map(|id| gap.skip(id % 3, ClusterId(id))));
             starts.sort_unstable();
             assert!(starts[0] >= gap.least);

@@ -4,7 +4,7 @@
 //! before the cut, whose merges the cut waits for. Transactions that were undecided leave no trace.
 //!
 //! The original may have gone on after the cut, and others may have kept what it told them. So the restored cluster seals
-//! every segment at the cut, and [skips ids](IdGap). No event, stream, transaction, commit or request then has
+//! every segment at the cut, and [skips ids](IdGap). No event, record, stream, transaction, commit or request then has
 //! the id of one that was lost.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -160,6 +160,7 @@ impl Catalog {
             let head = state.streams.head(state.streams.get(position.stream).expect("the cut was checked"));
             let ancestor =
                 Ancestor { cluster: source, cut: position.places, passes: head.places[0].began_after_pass() };
+            state.skip_lost_offsets(position.stream, cluster);
             state.seal_at(&ancestor, position.stream);
             state.ancestry.entry(position.stream).or_default().push(ancestor);
         }

@@ -1,10 +1,10 @@
 //! What sets a topic apart from other streams: its head moves only once its partitions' offsets there are known.
 //!
 //! A record's offset is found by counting from the head. So the offsets at the head are the only ones that cannot be found
-//! again, and they change in the same record as it does.
+//! again, and they change in the same record as it does. After a restore, counting goes on from far higher.
 
-use anabranch_model::{Error, Position, Result, StreamId};
-use anabranch_wire::calls::control::{CreateStream, ExpireTopic, TopicDescription};
+use anabranch_model::{ClusterId, Error, IdGap, Position, Result, StreamId};
+use anabranch_wire::calls::control::{CreateStream, ExpireTopic, Restarts, TopicDescription};
 use anabranch_wire::calls::events::MAX_CHAINS;
 use serde::{Deserialize, Serialize};
 
@@ -17,11 +17,12 @@ const MAX_PARTITIONS: u32 = MAX_CHAINS as u32;
 pub struct Topic {
     /// One for each partition.
     head_offsets: Vec<i64>,
+    restarts: Restarts,
 }
 
 impl Topic {
     pub(super) fn new(partitions: u32) -> Self {
-        Self { head_offsets: vec![0; partitions as usize] }
+        Self { head_offsets: vec![0; partitions as usize], restarts: Restarts::default() }
     }
 
     pub fn partitions(&self) -> u32 {
@@ -65,6 +66,7 @@ impl State {
             head: self.streams.head(stream),
             head_offsets: topic.head_offsets.clone(),
             expired: self.streams.expired_cuts(stream, now).next().map(|(_, cut)| cut),
+            restarts: topic.restarts.clone(),
         }))
     }
 
@@ -89,6 +91,15 @@ impl State {
 
     pub(super) fn expire_topic(&mut self, id: StreamId, milestones: usize, head_offsets: Vec<i64>) {
         self.retain(id, milestones);
-        self.streams.stream_mut(id).topic = Some(Topic { head_offsets });
+        self.streams.stream_mut(id).topic.as_mut().expect("it was admitted").head_offsets = head_offsets;
+    }
+
+    /// For a restored `cluster`, before it replaces the stream's segments.
+    pub(super) fn skip_lost_offsets(&mut self, id: StreamId, cluster: ClusterId) {
+        let last_segment = self.streams.last_segment();
+        if let Some(Topic { head_offsets, restarts }) = &mut self.streams.stream_mut(id).topic {
+            let known = head_offsets.iter().copied().fold(restarts.least_offset_in(last_segment), i64::max);
+            restarts.0.push((last_segment, IdGap::OFFSETS.skip(known as u64, cluster) as i64));
+        }
     }
 }

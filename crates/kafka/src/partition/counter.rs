@@ -1,6 +1,6 @@
 //! Reads one partition, and gives each batch its offsets.
 
-use anabranch_client::{KeyReader, Stream};
+use anabranch_client::{KeyReader, Restarts, Stream};
 use anabranch_model::{EventId, Place, Result};
 use anabranch_records::{Batch, StoredBatch};
 use serde::{Deserialize, Serialize};
@@ -29,12 +29,14 @@ pub struct Counted {
 
 pub struct Counter {
     reader: KeyReader,
+    restarts: Restarts,
     offset: i64,
 }
 
 impl Counter {
-    pub fn new(stream: &Stream, from: Checkpoint, window_bytes: u32) -> Self {
-        Self { reader: KeyReader::new(stream, from.place, window_bytes), offset: from.offset }
+    pub fn new(stream: &Stream, restarts: &Restarts, from: Checkpoint, window_bytes: u32) -> Self {
+        let reader = KeyReader::new(stream, from.place, window_bytes);
+        Self { reader, restarts: restarts.clone(), offset: from.offset }
     }
 
     /// Just after all that has been returned.
@@ -42,8 +44,27 @@ impl Counter {
         Checkpoint { offset: self.offset, place: self.reader.place() }
     }
 
+    /// Whether it has yet to step over the offsets that a restore has skipped just here.
+    pub fn is_before_gap(&self) -> bool {
+        self.offset < self.least_offset()
+    }
+
+    fn least_offset(&self) -> i64 {
+        self.restarts.least_offset_in(self.reader.place().segment.id)
+    }
+
+    /// An empty batch at the gap's end takes a consumer over it, from wherever inside it the lost records had left it.
+    fn cross_gap(&mut self) -> Option<Counted> {
+        let from = Some(self.reached()).filter(|_| self.is_before_gap())?;
+        self.offset = self.least_offset();
+        Some(Counted { from, batch: Batch::gap(1).at_offset(self.offset - 1), link: None })
+    }
+
     /// The next batches of one segment, or none if only the place has moved. Safe to cancel.
     pub async fn next(&mut self) -> Result<Vec<Counted>> {
+        if let Some(gap) = self.cross_gap() {
+            return Ok(vec![gap]);
+        }
         let place = self.reader.place();
         let count = |event: anabranch_client::StoredEvent| {
             let stored = StoredBatch::from_event(&event)?;
@@ -52,6 +73,8 @@ impl Counter {
             self.offset = batch.end_offset();
             Some(Counted { from, batch, link: stored.link })
         };
-        Ok(self.reader.next().await?.into_iter().filter_map(count).collect())
+        let mut counted = Vec::from_iter(self.reader.next().await?.into_iter().filter_map(count));
+        counted.extend(self.cross_gap());
+        Ok(counted)
     }
 }

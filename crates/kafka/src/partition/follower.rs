@@ -61,7 +61,7 @@ pub async fn run(context: Arc<Context>, followed: Arc<Followed>) {
     let from = saved.as_ref().map_or(head, |saved| saved.end);
     let mut follower = Follower {
         chain: Chain::new(&followed.stream, followed.partition.index() as u16),
-        counter: Counter::new(&followed.stream, from, window_bytes(&context)),
+        counter: followed.counter(from, window_bytes(&context)),
         pipeline: Pipeline::new(followed.partition),
         last_link_at: None,
         sends_after: 1,
@@ -158,7 +158,8 @@ impl Follower {
     /// Once all that the probe found has been counted, gives whether that was the end. If not, the segment was sealed.
     fn reach_target(&mut self, Checkpoint { place, .. }: Checkpoint) -> Option<bool> {
         let (segment, end) = self.target.take_if(|(segment, end)| {
-            place.segment.id > *segment || (!end.is_sealed && place.offset >= end.length)
+            let is_counted = place.offset >= end.length && !self.counter.is_before_gap();
+            place.segment.id > *segment || (!end.is_sealed && is_counted)
         })?;
         // The batch that set the container's link may have expired, or the container may have been restored without one.
         if place.segment.id == segment && self.last_link_at < Some(end.length) {
@@ -226,7 +227,7 @@ impl Follower {
     /// For checkpoints that have come late, while it is still far behind.
     fn skip_to(&mut self, saved: Option<Saved>) {
         if let Some(saved) = saved.filter(|saved| saved.end.rank() > self.counter.reached().rank()) {
-            self.counter = Counter::new(&self.followed.stream, saved.end, window_bytes(&self.context));
+            self.counter = self.followed.counter(saved.end, window_bytes(&self.context));
             self.adopt(saved);
             self.begin_probe(Duration::ZERO);
         }

@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use anabranch_client::{Client, Stream};
+use anabranch_client::{Client, Restarts, Stream};
 use anabranch_model::{Error, Result, StreamId};
 use anabranch_platform::{Env, Task};
 use anabranch_records::Partition;
@@ -23,6 +23,7 @@ use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 
 pub use self::counter::Checkpoint;
+use self::counter::Counter;
 use self::log::Log;
 pub use self::pipeline::Submission;
 pub use self::saved::CHECKPOINTS_STREAM;
@@ -60,6 +61,7 @@ impl Context {
 
 pub struct Followed {
     stream: Stream,
+    restarts: Restarts,
     partition: Partition,
     state: Mutex<State>,
     /// Wakes the follower.
@@ -114,7 +116,8 @@ impl Partitions {
             State { log: Log::new(head), probes: Probes::default(), submitted: Vec::new(), failure: None };
         let (stream, state, nudge, changed) =
             (topic.stream.clone(), state.into(), Notify::new(), Notify::new());
-        let followed = Arc::new(Followed { stream, partition, state, nudge, changed });
+        let restarts = topic.description.restarts.clone();
+        let followed = Arc::new(Followed { stream, restarts, partition, state, nudge, changed });
         let _follower = env.spawn(follower::run(self.context.clone(), followed.clone()));
         entries.insert(key, Entry { followed: followed.clone(), used_at: env.now(), _follower });
         followed
@@ -184,6 +187,10 @@ impl Followed {
 
     pub fn changed(&self) -> Notified<'_> {
         self.changed.notified()
+    }
+
+    fn counter(&self, from: Checkpoint, window_bytes: u32) -> Counter {
+        Counter::new(&self.stream, &self.restarts, from, window_bytes)
     }
 
     fn fail(&self, error: Error) {

@@ -4,7 +4,6 @@ use anabranch_model::{Error, Result};
 use anabranch_records::Batch;
 
 use super::Followed;
-use super::counter::Counter;
 use crate::tuning::SCAN_WINDOW_BYTES;
 
 impl Followed {
@@ -30,9 +29,9 @@ impl Followed {
             }
             (log.checkpoint_before(offset), log.end)
         };
-        let mut counter = Counter::new(&self.stream, from, SCAN_WINDOW_BYTES);
+        let mut counter = self.counter(from, SCAN_WINDOW_BYTES);
         let mut bookmark = scopeguard::guard(from, |reached| self.state.lock().log.add_bookmark(reached));
-        while bookmark.offset < end.offset && bookmark.rank() < end.rank() {
+        while bookmark.offset < end.offset && (bookmark.rank() < end.rank() || counter.is_before_gap()) {
             for counted in counter.next().await? {
                 *bookmark = counted.from;
                 // What lies past the end would be beyond the high watermark that goes with it.
@@ -53,7 +52,7 @@ impl Followed {
         loop {
             let stretch = self.state.lock().log.stretch_with_time(time_ms, searched);
             let Some([from, end]) = stretch else { return Ok(None) };
-            let mut counter = Counter::new(&self.stream, from, SCAN_WINDOW_BYTES);
+            let mut counter = self.counter(from, SCAN_WINDOW_BYTES);
             while counter.reached().rank() < end.rank() {
                 for counted in counter.next().await?.iter().filter(|it| it.batch.latest_time_ms() >= time_ms)
                 {

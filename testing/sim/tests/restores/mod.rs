@@ -6,6 +6,7 @@ mod generation_model;
 mod generations;
 mod locks;
 mod rewinds;
+mod topics;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -71,13 +72,17 @@ async fn back_up(site: &Deployment, client: &Client) -> Backup {
 
 /// Only the file store's objects are left. The new nodes wait for a restore.
 async fn replace(site: &Deployment, heir: ClusterId, hosts: usize) -> Arc<Deployment> {
+    replace_with(site, heir, tuning(hosts)).await
+}
+
+async fn replace_with(site: &Deployment, heir: ClusterId, tuning: Tuning) -> Arc<Deployment> {
     for process in site.cluster.processes() {
         process.lose_for_good();
         process.node.disk().wipe();
     }
     site.world().sleep(30 * SECOND).await;
-    let cluster = Cluster::start_without_init(site.world(), tuning(hosts).shape);
-    let site = Deployment::on_storage(site.backend.clone(), cluster, tuning(hosts));
+    let cluster = Cluster::start_without_init(site.world(), tuning.shape.clone());
+    let site = Deployment::on_storage(site.backend.clone(), cluster, tuning);
     // The restore then comes to the id that the simulator has drawn.
     site.registry().put("nonce", &RestoreNonce(heir.0 ^ site.cluster.id.0)).await.unwrap();
     site

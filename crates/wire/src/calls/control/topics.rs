@@ -1,6 +1,6 @@
 //! Topics: streams whose events are batches of Kafka's records, each for one of a fixed number of partitions.
 
-use anabranch_model::{Position, Retention, StreamMap, StreamName};
+use anabranch_model::{Position, Retention, SegmentId, StreamMap, StreamName};
 use serde::{Deserialize, Serialize};
 
 /// Takes the place of [`OpenStream`](super::OpenStream), which refuses a topic so that no client misreads one.
@@ -19,6 +19,18 @@ pub struct TopicDescription {
     pub head_offsets: Vec<i64>,
     /// A later cut before which all has expired, if the head can move now.
     pub expired: Option<Position>,
+    pub restarts: Restarts,
+}
+
+/// Where a topic's offsets went on after each restore, oldest first: the last segment from before it, and the least offset
+/// of any record in a later one. The offsets that were skipped include all that the original gave out after its backup.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Restarts(pub Vec<(SegmentId, i64)>);
+
+impl Restarts {
+    pub fn least_offset_in(&self, segment: SegmentId) -> i64 {
+        self.0.iter().rfind(|(last_before, _)| *last_before < segment).map_or(0, |(_, offset)| *offset)
+    }
 }
 
 impl TopicDescription {

@@ -1,0 +1,84 @@
+//! A restored topic never gives a new record the offset of one that came after its backup.
+
+use anabranch_client::{Retention, StreamSettings};
+use anabranch_records::Batch;
+use anabranch_sim::kafka::{self, Connection, batch, fetch_request};
+
+use super::*;
+
+const TOPIC: &str = "orders";
+
+fn with_listeners() -> Tuning {
+    Tuning { kafka_memory_bytes: Some(4 << 20), ..tuning(1) }
+}
+
+async fn promoted(old: &Deployment, backup: &Backup) -> Arc<Deployment> {
+    let site = replace_with(old, backup.heir(), with_listeners()).await;
+    site.finish("the promotion", promotion(&site).run()).await;
+    site
+}
+
+async fn connect(site: &Deployment) -> Connection {
+    let address = kafka::address_beside(&site.host_addresses()[0]);
+    let open = async || Connection::open(&site.world().env(), &address).await.map_err(|it| it.to_string());
+    site.require("a connection", open).await
+}
+
+async fn produce(site: &Deployment, value: &'static str) -> i64 {
+    let seeds = site.host_addresses().iter().map(kafka::address_beside).collect();
+    let cluster = kafka::Cluster { env: site.world().env(), seeds };
+    let batches = [batch(None, [(0, value.into())])];
+    kafka::produce(&cluster, (TOPIC, 0), &batches, Duration::ZERO, |it| it).await[0]
+}
+
+/// As a consumer does, it goes on from the end of each batch until it has reached the partition's.
+async fn read_from(site: &Deployment, mut next: i64) -> Vec<(i64, Bytes)> {
+    let (mut connection, mut records) = (connect(site).await, Vec::new());
+    let end = connection.offset_at(TOPIC, 0, -1).await.unwrap().unwrap();
+    while next < end {
+        let fetched = connection.fetch(&fetch_request(TOPIC, 0, next, 1)).await.unwrap().unwrap();
+        next = Batch::parse(fetched.bytes).unwrap().end_offset();
+        records.extend(fetched.records.into_iter().map(|it| (it.offset, it.value.unwrap())));
+    }
+    records
+}
+
+#[test]
+fn a_restored_topic_gives_no_offset_twice_and_a_consumer_that_was_past_the_backup_misses_nothing() {
+    World::run(1, async |world| {
+        let old = Deployment::start(&world, with_listeners()).await;
+        let client = old.client().await;
+        client.create_topic(TOPIC, 1, None, Default::default()).await.unwrap();
+        produce(&old, "kept").await;
+        let backup = back_up(&old, &client).await;
+        assert_eq!([produce(&old, "lost").await, produce(&old, "lost").await], [1, 2]);
+
+        let site = promoted(&old, &backup).await;
+        assert_eq!(read_from(&site, 3).await, []);
+        let offset = produce(&site, "new").await;
+        assert!(offset > 1 << 40, "the new record has offset {offset}");
+        assert_eq!(read_from(&site, 3).await, [(offset, "new".into())]);
+        assert_eq!(read_from(&site, 0).await, [(0, "kept".into()), (offset, "new".into())]);
+    });
+}
+
+/// A native writer's record does not say where it belongs, so every count must know of the gap.
+#[test]
+fn offsets_after_a_restore_stay_when_the_records_before_them_expire() {
+    World::run(1, async |world| {
+        let old = Deployment::start(&world, with_listeners()).await;
+        let client = old.client().await;
+        write(&client.create_topic(TOPIC, 1, None, Default::default()).await.unwrap(), "key").await;
+        let site = promoted(&old, &back_up(&old, &client).await).await;
+        let topic = site.client().await.stream(TOPIC).await.unwrap();
+        write(&topic, "key").await;
+        let [(0, _), (restart, _)] = read_from(&site, 0).await[..] else { panic!("there are two records") };
+        assert!(restart > 1 << 40);
+
+        let retention = Retention { age: Some(60 * SECOND), bytes: None };
+        topic.configure(StreamSettings { retention, ..Default::default() }).await.unwrap();
+        world.sleep(200 * SECOND).await;
+        assert_eq!(connect(&site).await.offset_at(TOPIC, 0, -2).await.unwrap(), Ok(restart + 1));
+        assert_eq!(produce(&site, "next").await, restart + 1);
+    });
+}
