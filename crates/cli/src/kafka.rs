@@ -4,6 +4,7 @@ use std::net::IpAddr;
 
 use anabranch_model::Address;
 use anabranch_platform::Env;
+use anabranch_wire::calls::events::ListenerInbox;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tokio::sync::oneshot;
@@ -31,7 +32,12 @@ impl KafkaArgs {
     }
 
     /// Gives the address that clients are told, if there is a listener. `host` is that of the host itself.
-    pub async fn start(&self, node: &NodeArgs, host: &Address, host_bytes: u64) -> Result<Option<Address>> {
+    pub async fn start(
+        &self,
+        node: &NodeArgs,
+        host: &Address,
+        host_bytes: u64,
+    ) -> Result<Option<(Address, ListenerInbox)>> {
         let Some(wanted) = self.kafka.clone() else { return Ok(None) };
         ensure!(
             node.certs().is_none(),
@@ -60,13 +66,14 @@ impl KafkaArgs {
         let advertised = self.advertised(&bound, host)?;
         tracing::info!(address = %bound, %advertised, "serving Kafka's clients");
         let defaults = anabranch_kafka::Settings::new(host.clone(), advertised.clone());
+        let inbox = defaults.inbox.clone();
         serve
             .send(anabranch_kafka::Settings {
                 memory_bytes: self.memory_bytes(host_bytes) as usize,
                 ..defaults
             })
             .ok();
-        Ok(Some(advertised))
+        Ok(Some((advertised, inbox)))
     }
 
     /// A listener on every interface is reached by the same name as its host.

@@ -89,7 +89,7 @@ pub use writer::{Ack, NamedWriter, WriteCounts, Writer};
 #[doc(hidden)]
 pub use {
     anabranch_wire::calls::control::Restarts,
-    anabranch_wire::calls::events::ChainEnd,
-    append::{Chain, ChainedEvent},
+    anabranch_wire::calls::events::{ChainEnd, Mark},
+    append::{Chain, ChainedEvent, ChainedTransaction, Closed},
     reader::KeyReader,
 };

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use anabranch_model::{Address, Error, Event, Position, Result, StreamMap, StreamName, StreamSettings};
 use anabranch_wire::calls::control::{CreateStream, ExpireTopic, OpenStream, OpenTopic, TopicDescription};
-use anabranch_wire::calls::events::GetKafkaAddress;
+use anabranch_wire::calls::events::{CallListener, GetKafkaAddress};
+use bytes::Bytes;
 
 use crate::append::SegmentMapCache;
 use crate::transport::{Hosts, Wait};
@@ -47,6 +48,12 @@ impl Client {
     #[doc(hidden)]
     pub async fn kafka_address_of(&self, host: &Address) -> Result<Option<Address>> {
         self.hosts.peer_of(host).call(&GetKafkaAddress).await
+    }
+
+    /// For a Kafka listener, which calls another through that one's host. It tries once.
+    #[doc(hidden)]
+    pub async fn call_listener(&self, host: &Address, request: Bytes) -> Result<Bytes> {
+        self.hosts.peer_of(host).call(&CallListener(request)).await
     }
 }
 

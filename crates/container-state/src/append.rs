@@ -3,7 +3,7 @@
 //! | source | stored if | the answer |
 //! | --- | --- | --- |
 //! | a writer | the segment is open, no higher term has begun, and `previous <= mark < first` | the mark, stale, fenced or forgotten |
-//! | a chain | the segment is open, and the chain's link is `previous` | the link |
+//! | a chain | the segment or its shadow is open, and the chain's link is `previous` | the link |
 //! | a shadow or a detour | the transaction is open, and the offset is the shadow's length | that length |
 //! | a pulled piece | `from` is as far as the piece has come | nothing that anyone needs |
 
@@ -13,7 +13,9 @@ use anabranch_model::{
     CallerId, ClientId, Error, EventHeader, KeyHash, KeyRange, Offset, Resource, Result, SegmentId, Sequence,
     ShadowId, StreamId, Timestamp, WriterId,
 };
-use anabranch_wire::calls::events::{Append, Counter, Mark, Outcome, PieceId, Sequenced, Source, Term};
+use anabranch_wire::calls::events::{
+    Append, Counter, Mark, Outcome, PieceId, Sequenced, Source, Term, chained_shadow,
+};
 use anabranch_wire::voucher::Voucher;
 
 use super::run::{Extent, ObjectNumber, Run, RunId};
@@ -123,7 +125,7 @@ impl State {
                 let count_events = || check_events(events, keys, saw);
                 return self.judge_writer(id, append.caller, &sequenced, limits, count_events);
             }
-            Source::Chained(chained) => self.judge_chained(id, chained)?,
+            Source::Chained(chained) => self.judge_chained(id, append.caller.client, chained)?,
             Source::Shadow { .. } | Source::Detour { .. } => self.judge_shadow(append),
         };
         if verdict.record.is_some() {
@@ -136,7 +138,7 @@ impl State {
     /// Refuses to begin a shadow beyond the limit, or to make one count for more. Waiting would not help transactions
     /// that each hold a part of the room.
     pub fn require_room_for_shadow(&self, append: &Append, limits: &Limits) -> Result<()> {
-        let Some((shadow, _)) = append.shadow() else { return Ok(()) };
+        let Some(shadow) = shadow_of(append) else { return Ok(()) };
         let found = self.shadows.get(&shadow.into());
         if found.is_some_and(|shadow| weight_once_longer(self.runs.get(shadow.run)) <= shadow.weight) {
             return Ok(());
@@ -177,7 +179,11 @@ impl State {
                     None,
                 )
             }
-            Source::Chained(chained) => (self.judge_chained(append.segment, chained).ok()?, None),
+            Source::Chained(chained) => {
+                self.require_room_for_shadow(append, limits).ok()?;
+                let decision = self.judge_chained(append.segment, append.caller.client, chained).ok()?;
+                (decision, shadow_of(append).and_then(|shadow| self.shadow(shadow)))
+            }
             _ => {
                 self.require_room_for_shadow(append, limits).ok()?;
                 (self.judge_shadow(append), self.shadow(append.shadow()?.0))
@@ -308,6 +314,13 @@ impl State {
     /// What a participant has written for a segment, if it has written anything and it has not been merged.
     pub fn shadow(&self, shadow: ShadowId) -> Option<&Run> {
         self.shadows.get(&shadow.into()).map(|shadow| self.runs.get(shadow.run))
+    }
+}
+
+fn shadow_of(append: &Append) -> Option<ShadowId> {
+    match append.source {
+        Source::Chained(chained) => chained.txn.map(|txn| chained_shadow(txn, append.segment)),
+        _ => append.shadow().map(|(shadow, _)| shadow),
     }
 }
 

@@ -91,6 +91,7 @@ pub struct State {
     shadows_held: Holdings,
     /// The keys that each detour was begun with. Its vouchers speak for all its events, so these never change.
     detour_keys: BTreeMap<ShadowKey, KeyRange>,
+    shadow_chains: BTreeMap<(TxnId, SegmentId), chains::ShadowChains>,
     open_transactions: Arc<OpenTransactions>,
     runs: Runs,
     shelves: BTreeMap<StreamId, TieringQueue>,
@@ -222,6 +223,11 @@ pub enum Record {
         stream: StreamId,
         name: Option<WriterName>,
     },
+    /// These segments' shadows in the transaction take no more chained appends.
+    CloseShadows {
+        txn: TxnId,
+        segments: Vec<SegmentId>,
+    },
 }
 
 impl StateMachine for State {
@@ -266,6 +272,7 @@ impl StateMachine for State {
             }
             Record::ForgetMakers(numbers) => self.makers.forget(&numbers),
             Record::AcceptForeign(acceptance) => self.makers.accept(acceptance),
+            Record::CloseShadows { txn, segments } => self.close_shadows(txn, segments),
             Record::Listed { .. } => {}
         }
     }

@@ -31,6 +31,7 @@ static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<State>("State")
         .reads::<StreamCopy>("StreamCopy")
         .added("SegmentState", "links")
+        .added("State", "shadow_chains")
         .added("NamedWriters", "locks")
         .dropped("NamedWriters", "first_events")
         .converted("Record", "FirstEvent", |_: FirstEvent| Record::Logged(Vec::new()))

@@ -92,6 +92,7 @@ impl State {
             .extract_if(.., |shadow, _| !unended.contains(&shadow.txn) && open.has_ended(shadow.txn));
         ended.for_each(|(_, shadow)| shadow.discard(&mut self.runs, &mut self.shadows_held));
         self.detour_keys.retain(|detour, _| !open.has_ended(detour.txn));
+        self.shadow_chains.retain(|(txn, _), _| !open.has_ended(*txn));
         self.open_transactions = open;
     }
 

@@ -1,8 +1,8 @@
 //! The one record that stores events. Where they go and where their bytes lie are independent of each other.
 
 use anabranch_ledger::BodyPlace;
-use anabranch_model::{ClientId, KeyRange, Offset, SegmentId, ShadowId, Timestamp};
-use anabranch_wire::calls::events::PieceId;
+use anabranch_model::{ClientId, KeyRange, Offset, SegmentId, ShadowId, Timestamp, TxnId};
+use anabranch_wire::calls::events::{PieceId, chained_shadow};
 use serde::{Deserialize, Serialize};
 
 use super::run::{Extent, ObjectNumber, Run, RunId};
@@ -37,6 +37,13 @@ pub enum Target {
         chain: u16,
         link: u64,
     },
+    ShadowChain {
+        txn: TxnId,
+        segment: SegmentId,
+        client: ClientId,
+        chain: u16,
+        link: u64,
+    },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -68,6 +75,15 @@ impl State {
             }
             Target::Chain { segment, chain, link } => {
                 self.store_in_segment(segment, data, body, latest).links.insert(chain, link);
+            }
+            Target::ShadowChain { txn, segment, client, chain, link } => {
+                self.shadow_chains.entry((txn, segment)).or_default().links.insert(chain, link);
+                self.store(
+                    Target::Shadow { shadow: chained_shadow(txn, segment), client },
+                    data,
+                    body,
+                    latest,
+                );
             }
             Target::Shadow { shadow, client } => {
                 let run = self.grow_shadow(shadow, client);

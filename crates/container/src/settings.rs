@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anabranch_ledger::LogSettings;
 use anabranch_model::Address;
+use anabranch_wire::calls::events::ListenerInbox;
 
 use crate::tuning::{MEMORY_BYTES_PER_SHADOW, MEMORY_BYTES_PER_WRITER, PROMPT_UPLOADS_FACTOR};
 
@@ -53,8 +54,8 @@ pub struct Settings {
     pub max_writers: usize,
     /// With this many shadows, a container refuses appends that would begin another shadow.
     pub max_shadows: usize,
-    /// Where Kafka's clients reach the listener that runs beside it, if one does.
-    pub kafka: Option<Address>,
+    /// Where Kafka's clients reach the listener that runs beside it, if one does, and where other listeners' calls go.
+    pub kafka: Option<(Address, ListenerInbox)>,
 }
 
 impl Default for Settings {

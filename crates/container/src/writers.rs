@@ -8,8 +8,8 @@ use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, Offset, Resource, Result, Segment, SegmentId, codec};
 use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::events::{
-    ChainEnd, ChangeWriter, FindOldNumbers, FoundNumbers, GetFinalMarks, GetMarks, Mark, Outcome,
-    Registration, UnlockWriters, WriterChange, WriterNames, Written,
+    ChainEnd, ChangeWriter, CloseShadows, ClosedShadows, FindOldNumbers, FoundNumbers, GetFinalMarks,
+    GetMarks, Mark, Outcome, Registration, UnlockWriters, WriterChange, WriterNames, Written, chained_shadow,
 };
 
 use super::core::Core;
@@ -53,6 +53,26 @@ impl Container {
 
     pub async fn chain_end(&self, segment: SegmentId, chain: u16) -> Result<ChainEnd> {
         self.for_client(|core| core.state().chain_end(segment, chain)).await
+    }
+
+    pub async fn close_shadows(&self, request: &CloseShadows) -> Result<ClosedShadows> {
+        let &CloseShadows { txn, ref segments, .. } = request;
+        self.for_client(|core| {
+            if let Some(record) = core.state().admit_close(txn, segments)? {
+                core.propose(record, SpaceClass::Data);
+            }
+            let closed = |&segment: &SegmentId| {
+                let mut shadow = core.state().closed_shadow(txn, segment)?;
+                let keys = core.state().segment(segment).ok()?.range;
+                shadow.voucher = core.vouch(chained_shadow(txn, segment), keys, shadow.length);
+                Some(shadow)
+            };
+            Ok(ClosedShadows {
+                shadows: segments.iter().map(closed).collect(),
+                obeyed: core.state().obeyed(),
+            })
+        })
+        .await
     }
 
     pub async fn final_marks(&self, request: &GetFinalMarks) -> Result<Written> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anabranch_client::Client;
 use anabranch_model::{Address, Error, Result};
 use anabranch_platform::{Backoff, Env, Listener};
+use anabranch_wire::calls::events::ListenerInbox;
 use tokio::sync::Semaphore;
 
 use crate::brokers::Brokers;
@@ -28,11 +29,19 @@ pub struct Settings {
     pub memory_bytes: usize,
     /// How often it looks for expired records, and drops from memory what is idle.
     pub upkeep_interval: Duration,
+    /// Its host must have the same, and puts the other listeners' calls there.
+    pub inbox: ListenerInbox,
 }
 
 impl Settings {
     pub fn new(host: Address, advertised: Address) -> Self {
-        Self { host, advertised, memory_bytes: 500_000_000, upkeep_interval: Duration::from_secs(10) }
+        Self {
+            host,
+            advertised,
+            memory_bytes: 500_000_000,
+            upkeep_interval: Duration::from_secs(10),
+            inbox: Default::default(),
+        }
     }
 }
 

@@ -7,10 +7,10 @@ use anabranch_wire::calls::backup::{
 };
 use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::events::{
-    Append, Chained, ChangeWriter, CheckLeader, FindCommit, FindOldNumbers, FindTime, GetChainEnd,
-    GetFinalMarks, GetKafkaAddress, GetMarks, GetRoutes, GetSeals, GetTicket, IdentifySegment, ListSegments,
-    MeantUse, Pull, Sequenced, ShadowRange, Source, Subscribe, UnlockWriters, WatchRoutes, Write,
-    WriteAtOnce, WriterChange, WriterNames,
+    Append, CallListener, Chained, ChangeWriter, CheckLeader, CloseShadows, FindCommit, FindOldNumbers,
+    FindTime, GetChainEnd, GetFinalMarks, GetKafkaAddress, GetMarks, GetRoutes, GetSeals, GetTicket,
+    IdentifySegment, ListSegments, MeantUse, Pull, Sequenced, ShadowRange, Source, Subscribe, UnlockWriters,
+    WatchRoutes, Write, WriteAtOnce, WriterChange, WriterNames,
 };
 use anabranch_wire::calls::releases::{CountClients, GetReleases};
 use anabranch_wire::calls::tokens::{
@@ -99,6 +99,7 @@ impl Scene {
         [
             self.events(),
             self.locks(),
+            self.listeners(),
             self.transactions(),
             self.groups(),
             self.cluster(),
@@ -154,6 +155,20 @@ impl Scene {
         ]
     }
 
+    fn listeners(&self) -> Vec<Case> {
+        let (Segment { id, container, .. }, txn) = (self.segment, self.txn);
+        let chained =
+            |txn| Source::Chained(Chained { chain: 0, previous: 0, link: 1, is_urgent: false, txn });
+        vec![
+            (Request::of(GetChainEnd { no_relay: false, container, segment: id, chain: 0 }), &[]),
+            (Request::of(GetKafkaAddress), &[]),
+            (Request::of(CallListener(Default::default())), &[]),
+            (Request::of(CloseShadows { no_relay: false, container, txn, segments: vec![id] }), &[]),
+            (self.write(chained(None)), &[]),
+            (self.write(chained(Some(txn))), &[]),
+        ]
+    }
+
     fn events(&self) -> Vec<Case> {
         let (Segment { id, container, range }, txn) = (self.segment, self.txn);
         let (name, participant, start) = (WriterName::of("till"), Participant(0), Offset(0));
@@ -192,9 +207,6 @@ impl Scene {
             (Request::of(Pull { no_relay: false, container, ranges, limit_bytes: 1 }), &[]),
             (Request::of(WriteAtOnce { appends: Vec::new() }), &[]),
             (Request::of(IdentifySegment { container, segment: id }), &[]),
-            (Request::of(GetChainEnd { no_relay: false, container, segment: id, chain: 0 }), &[]),
-            (Request::of(GetKafkaAddress), &[]),
-            (self.write(Source::Chained(Chained { chain: 0, previous: 0, link: 1, is_urgent: false })), &[]),
             (
                 Request::of(ListSegments {
                     no_relay: false,

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use anabranch_model::{Error, Event, KeyRange, Result, Segment};
+use anabranch_model::{Error, Event, KeyRange, Result, Segment, TxnId};
 use anabranch_wire::calls::events::{
-    Append, ChainEnd, Chained, GetChainEnd, MAX_CALL_ITEMS, Outcome, Source, Write,
+    Append, ChainEnd, Chained, GetChainEnd, MAX_CALL_ITEMS, Mark, Outcome, Source, Write,
 };
 use bytes::Bytes;
 use futures::future::join_all;
@@ -18,6 +18,7 @@ use crate::tuning::FULL_CALL_BYTES;
 pub struct Chain {
     map_cache: Arc<SegmentMapCache>,
     number: u16,
+    txn: Option<TxnId>,
 }
 
 /// One append. Its fields are those of [`Chained`].
@@ -31,7 +32,13 @@ pub struct ChainedEvent {
 
 impl Chain {
     pub fn new(stream: &Stream, number: u16) -> Self {
-        Self { map_cache: stream.0.map_cache.clone(), number }
+        Self { map_cache: stream.0.map_cache.clone(), number, txn: None }
+    }
+
+    /// The chain of that number in a [transaction's](super::ChainedTransaction) shadows.
+    #[must_use]
+    pub fn in_transaction(self, txn: TxnId) -> Self {
+        Self { txn: Some(txn), ..self }
     }
 
     /// It waits for as long as it takes, and also until the segment's epoch is published, as any writer does.
@@ -64,11 +71,14 @@ impl Chain {
             has_room
         };
         let append = |&ChainedEvent { previous, link, is_urgent, ref event }: &ChainedEvent| {
-            (Chained { chain: self.number, previous, link, is_urgent }, event.encoded().clone())
+            (
+                Chained { chain: self.number, previous, link, is_urgent, txn: self.txn },
+                event.encoded().clone(),
+            )
         };
         let call = |events: &[ChainedEvent]| self.call(segment, events.iter().map(append).collect());
         let calls = join_all(events.chunk_by(is_in_same_call).map(call));
-        async { calls.await.concat() }
+        async { calls.await.into_iter().flatten().map(|mark| Ok(mark?.stored)).collect() }
     }
 
     /// One urgent append, of which all the events are stored or none. Gives whether this copy of it was.
@@ -79,16 +89,33 @@ impl Chain {
         link: u64,
         events: &[Event],
     ) -> Result<bool> {
-        let body = Vec::from_iter(events.iter().map(|event| &event.encoded()[..])).concat();
-        let chained = Chained { chain: self.number, previous, link, is_urgent: true };
-        self.call(segment, vec![(chained, body.into())]).await.remove(0)
+        Ok(self.extend(segment, (previous, link), true, events).await?.stored)
+    }
+
+    /// Sends one append at once. Gives the chain's link, and whether that is final.
+    pub fn extend(
+        &self,
+        segment: Segment,
+        (previous, link): (u64, u64),
+        is_urgent: bool,
+        events: &[Event],
+    ) -> impl Future<Output = Result<Mark>> + use<> {
+        let body = match events {
+            [event] => event.encoded().clone(),
+            _ => Vec::from_iter(events.iter().map(|event| &event.encoded()[..])).concat().into(),
+        };
+        let call = self.call(
+            segment,
+            vec![(Chained { chain: self.number, previous, link, is_urgent, txn: self.txn }, body)],
+        );
+        async { call.await.remove(0) }
     }
 
     fn call(
         &self,
         segment: Segment,
         events: Vec<(Chained, Bytes)>,
-    ) -> impl Future<Output = Vec<Result<bool>>> + use<> {
+    ) -> impl Future<Output = Vec<Result<Mark>>> + use<> {
         let (hosts, count) = (self.map_cache.hosts.clone(), events.len());
         let append = |(chained, bytes): &(Chained, Bytes)| Append {
             container: segment.container,
@@ -108,7 +135,7 @@ impl Chain {
             let (reply, route) = sent?;
             let (written, _) = hosts.await_reply(&route, Wait::Suspicious, reply).await?;
             let judge = |index| match written.outcomes.get(index) {
-                Some(Outcome::Mark(mark)) => Ok(mark.stored),
+                Some(Outcome::Mark(mark)) => Ok(*mark),
                 Some(Outcome::Failed(error)) => Err(error.clone()),
                 _ => Err(Error::Interrupted("a reply was incomplete".into())),
             };

@@ -5,6 +5,7 @@
 //! unacknowledged event.
 
 mod chain;
+mod chained_transaction;
 mod forgotten;
 mod lookup;
 mod map_cache;
@@ -27,6 +28,7 @@ use bytes::Bytes;
 
 use crate::transport::StoreClock;
 pub use chain::{Chain, ChainedEvent};
+pub use chained_transaction::{ChainedTransaction, Closed};
 pub use lookup::{LookedUp, Lookup, Searched};
 pub use map_cache::{Layout, SegmentMapCache};
 pub use outline::Outline;

@@ -15,13 +15,13 @@ use std::time::{Duration, Instant};
 use anabranch_container_state::{AppendDecision, Limits, Record, State, Tails};
 use anabranch_ledger::{LogSpace, Progress, Replicated, SpaceClass};
 use anabranch_model::{
-    ClientId, ContainerId, Error, EventHeader, Lsn, QuotaTable, Resource, Result, SegmentId, StreamId,
-    WriterId,
+    ClientId, ContainerId, Error, EventHeader, KeyRange, Lsn, Offset, QuotaTable, Resource, Result,
+    SegmentId, ShadowId, StreamId, WriterId,
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{Append, Outcome, Source};
 use anabranch_wire::calls::orders::{Appended, SegmentReport};
-use anabranch_wire::voucher::VoucherKey;
+use anabranch_wire::voucher::{Voucher, VoucherKey};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{oneshot, watch};
@@ -423,12 +423,17 @@ impl Core {
         }
     }
 
+    /// It may be given out only once the shadow is durable to that length.
+    pub fn vouch(&self, shadow: ShadowId, keys: KeyRange, length: Offset) -> Voucher {
+        self.voucher_key.borrow().vouch(shadow, self.id, keys, length)
+    }
+
     fn vouched(&self, append: &Append, mut outcome: Outcome) -> Outcome {
         if let Some((shadow, _)) = append.shadow()
             && let Outcome::Shadow { mark, voucher, throttled, obeyed, .. } = &mut outcome
             && let Ok((_, keys)) = self.state().destination(append)
         {
-            *voucher = self.voucher_key.borrow().vouch(shadow, self.id, keys, *mark);
+            *voucher = self.vouch(shadow, keys, *mark);
             *obeyed = self.state().obeyed();
             *throttled = self.throttle.is_limiting();
         }

@@ -99,8 +99,12 @@ impl Stream {
 impl State {
     pub(super) fn plan_scale(&mut self, id: StreamId, request_id: Option<RequestId>, sites: &[Site]) {
         let name = self.streams.stream_mut(id).name.clone();
-        let plan =
-            Plan { request_id, successors: self.create_segments(id, &name, sites), uncreated: sites.len() };
+        let is_open = self.streams.stream_mut(id).is_open;
+        let plan = Plan {
+            request_id,
+            successors: self.create_segments(id, &name, sites, is_open),
+            uncreated: sites.len(),
+        };
         let stream = self.streams.stream_mut(id);
         assert!(stream.may_scale(), "a stream has one scale under way at most");
         stream.plan = Some(plan);

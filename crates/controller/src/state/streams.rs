@@ -420,7 +420,9 @@ impl State {
     ) -> StreamId {
         let id = self.streams.last_stream.next();
         self.streams.last_stream = id;
-        let segments = self.create_segments(id, &request.name, sites);
+        // A closed stream shows merges before they are durable, so the end that a listener asks for could go back.
+        let is_open = request.partitions.is_some();
+        let segments = self.create_segments(id, &request.name, sites, is_open);
         self.streams.enrol(id, Epoch(0), &segments);
         let stream = Stream {
             name: request.name.clone(),
@@ -433,7 +435,7 @@ impl State {
             segments: segments.iter().map(|segment| segment.id).collect(),
             containers: segments.iter().map(|segment| segment.container).collect(),
             cuts_under_way: BTreeMap::new(),
-            is_open: false,
+            is_open,
             pulling: 0,
             awaiting_publication: BTreeSet::new(),
             sealed_bytes: 0,
@@ -458,9 +460,9 @@ impl State {
         stream: StreamId,
         name: &StreamName,
         sites: &[Site],
+        is_open: bool,
     ) -> Vec<Segment> {
         self.placement.on_new_segments();
-        let is_open = self.streams.get(stream).is_ok_and(|stream| stream.is_open);
         let mut told = BTreeSet::new();
         let create = |&(range, container): &Site| {
             self.streams.last_segment = self.streams.last_segment.next();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anabranch_model::{Error, codec};
 use anabranch_platform::Env;
 use anabranch_wire::calls::backup::{BackupCall, GetControllerSeedPart};
-use anabranch_wire::calls::events::{EventsCall, GetTicket};
+use anabranch_wire::calls::events::{CallListener, EventsCall, GetTicket};
 use anabranch_wire::rpc::{Call, Inbound, Responder, Service as _, Unparsed};
 use bytes::Bytes;
 
@@ -82,7 +82,18 @@ impl Calls {
                 answer(&self.env, responder, async move { node.check_leader().await });
             }
             EventsCall::GetKafkaAddress(Inbound { responder, .. }) => {
-                responder.reply(&self.node.settings().kafka)
+                responder.reply(&self.node.settings().kafka.as_ref().map(|(address, _)| address.clone()))
+            }
+            EventsCall::CloseShadows(call) => self.find(caller, call).await,
+            EventsCall::CallListener(Inbound { request, responder, .. }) => {
+                let listener = self.node.settings().kafka.clone();
+                let pass_on = |_, call: Authorized<CallListener>, responder: Responder<_>| async move {
+                    match listener {
+                        Some((_, inbox)) => responder.finish(inbox.call(CallListener::clone(&call)).await),
+                        None => responder.fail(&Error::Unavailable("this host has no Kafka listener".into())),
+                    }
+                };
+                self.spawn_if_allowed(caller, request, responder, pass_on).await
             }
             EventsCall::GetTicket(Inbound { request, responder, .. }) => match &self.tickets {
                 Some(tickets) => responder.finish(tickets.issue(own_ticket(caller).unwrap_or(request))),

@@ -7,8 +7,8 @@ use anabranch_container::backup::follow_writers;
 use anabranch_model::{ContainerId, Error, Result};
 use anabranch_wire::calls::backup::FollowWriters;
 use anabranch_wire::calls::events::{
-    ChangeWriter, FindCommit, FindOldNumbers, FindTime, GetChainEnd, GetFinalMarks, GetMarks, GetSeals,
-    ListSegments, UnlockWriters,
+    ChangeWriter, CloseShadows, FindCommit, FindOldNumbers, FindTime, GetChainEnd, GetFinalMarks, GetMarks,
+    GetSeals, ListSegments, UnlockWriters,
 };
 use anabranch_wire::rpc::Call;
 
@@ -50,6 +50,7 @@ macro_rules! queries {
 queries! {
     IS_SEARCH = false;
     ChangeWriter: |container, request| container.change_writer(request).await,
+    CloseShadows: |container, request| container.close_shadows(request).await,
     FollowWriters: |container, request| follow_writers(container, request).await,
     GetChainEnd: |container, request| container.chain_end(request.segment, request.chain).await,
     GetFinalMarks: |container, request| container.final_marks(request).await,

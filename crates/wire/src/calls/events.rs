@@ -7,10 +7,14 @@ use anabranch_model::{
     OrderNumber, Participant, Segment, SegmentId, Sequence, ShadowId, ShadowPart, StreamId, StreamName,
     Timestamp, TokenId, TxnId, WriterGeneration, WriterId, WriterName, WritersRevision,
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use crate::calls::chains::{ChainEnd, Chained, GetChainEnd, MAX_CHAINS};
+pub use crate::calls::chains::{
+    ChainEnd, Chained, CloseShadows, ClosedShadow, ClosedShadows, GetChainEnd, MAX_CHAINS, chained_shadow,
+};
 use crate::calls::control::Identified;
+pub use crate::calls::listeners::{CallListener, ListenerInbox};
 use crate::encryption::IssuedTicket;
 use crate::input_digest::{InputDigest, RecordedInputs};
 pub use crate::routes::Routes;
@@ -39,6 +43,8 @@ crate::service! {
         40: GetChainEnd -> ChainEnd,
         41: GetKafkaAddress -> Option<Address>,
         42: UnlockWriters -> bool,
+        50: CloseShadows -> ClosedShadows,
+        51: CallListener -> Bytes,
     }
 }
 
@@ -102,7 +108,8 @@ pub enum Source {
     },
     /// The first host could not find out whether the caller may make this append. It fails, and the call's others go on.
     Unchecked,
-    /// Outside any transaction, and only from a node. The outcome is a [`Mark`] with the chain's link.
+    /// Only from a node. It takes its turn as a writer's append does, even if it is for a transaction. The outcome is a
+    /// [`Mark`] with the chain's link.
     Chained(Chained),
     /// The segment's events among bytes `from..to` of a piece that its container has pulled. No call can hold this.
     #[serde(skip)]
@@ -143,7 +150,7 @@ pub struct PieceId {
 }
 
 impl Source {
-    /// Whether it adds to the segment itself, outside any transaction.
+    /// Whether it is treated as a writer's.
     pub fn is_direct(&self) -> bool {
         matches!(self, Self::Writer(_) | Self::Chained(_))
     }

@@ -22,6 +22,7 @@ pub mod events;
 pub mod file_store;
 pub mod health;
 pub mod keepers;
+mod listeners;
 pub mod log_server;
 pub mod orders;
 pub mod registry;

@@ -110,7 +110,7 @@ impl Deployment {
         let name = format!("host-{}", self.hosts().len());
         let (node, mut settings) = (identify(&self.cluster, &name), self.tuning.host.clone());
         let kafka = self.tuning.kafka_memory_bytes.map(|bytes| crate::kafka::settings(&node.address, bytes));
-        settings.kafka = kafka.as_ref().map(|it| it.advertised.clone());
+        settings.kafka = kafka.as_ref().map(|it| (it.advertised.clone(), it.inbox.clone()));
         let (file_stores, world) = (self.file_stores.clone(), self.world().clone());
         let (backend, restarts) = (self.backend.clone(), self.cluster.registry.restarts.clone());
         let host = self.cluster.add(&name, move |env, registry| {

@@ -8,9 +8,9 @@ use anabranch_wire::calls::backup::{
 };
 use anabranch_wire::calls::control::Identify;
 use anabranch_wire::calls::events::{
-    Append, ChangeWriter, FindCommit, FindOldNumbers, FindTime, GetChainEnd, GetFinalMarks, GetMarks,
-    GetSeals, IdentifySegment, ListSegments, MAX_CALL_ITEMS, Pull, Source, Subscribe, UnlockWriters,
-    WriterNames,
+    Append, CallListener, ChangeWriter, CloseShadows, FindCommit, FindOldNumbers, FindTime, GetChainEnd,
+    GetFinalMarks, GetMarks, GetSeals, IdentifySegment, ListSegments, MAX_CALL_ITEMS, Pull, Source,
+    Subscribe, UnlockWriters, WriterNames,
 };
 
 use super::directory::Directory;
@@ -215,6 +215,7 @@ macro_rules! judged_by {
 
 judged_by!(Principal::require_cluster_admin => CopyEvents, FollowWriters, GetAccess, GetKnownAccess);
 judged_by!(|_| Err(only_for_nodes()) => GetChainEnd, Pull, IdentifySegment, GetControllerSeedPart);
+judged_by!(|_| Err(only_for_nodes()) => CallListener, CloseShadows);
 
 fn require_few<T>(items: &[T]) -> Result<()> {
     let error = || Error::Invalid(format!("a call has {MAX_CALL_ITEMS} appends or segments at most"));
