@@ -73,12 +73,8 @@ pub(crate) const OVERLOAD_SPAN: Duration = Duration::from_secs(1);
 pub(crate) const BEHIND_FROM_SHARE: f64 = 0.5;
 /// It stays so down to this share, since all that is overdue takes the log as soon as it is not.
 pub(crate) const BEHIND_UNTIL_SHARE: f64 = 0.1;
-/// Below this share it has time to spare again, which writers may use.
-pub(crate) const EASING_BELOW_SHARE: f64 = 0.25;
-/// Writers' usual rate is a mean over about this long, so the second that it takes to notice a flood adds little to it.
-pub(crate) const USUAL_RATE_SPAN: Duration = Duration::from_secs(10);
-/// They keep a little more than that rate, or its ordinary variation would hold them up.
-pub(crate) const USUAL_RATE_MARGIN: f64 = 1.1;
+/// A stream's transactions are averaged over about one interval between commits.
+pub(crate) const TRANSACTION_RATE_SPAN: Duration = Duration::from_secs(10);
 /// The log's best time rises by this share of the time that passes, so a move of 50 ms further away is learnt in four minutes.
 pub(crate) const BEST_LATENCY_DRIFT: f64 = 0.0002;
 /// On a container that is behind, small appends wait this long for each other even if they are in a hurry.

@@ -127,11 +127,6 @@ impl Admission {
         self.groups.is_empty()
     }
 
-    /// How many streams have appends of this class waiting.
-    pub fn streams(&self, class: Class) -> usize {
-        self.turns[class as usize].group_count()
-    }
-
     pub fn has_pulls(&self) -> bool {
         self.groups.first_key_value().is_some_and(|(group, _)| group.kind == Kind::Pulled)
     }

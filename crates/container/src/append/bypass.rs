@@ -86,11 +86,6 @@ impl Bypass {
         self.parties.contains_key(&party)
     }
 
-    /// Whether some sender has waited for longer than it wanted to.
-    pub fn is_late(&self, now: Instant) -> bool {
-        self.parties.values().any(|all| all[0].due.min(all[all.len() - 1].due) <= now)
-    }
-
     /// The participants whose appends should be in an upload by now, and of which none is.
     pub fn passed_over(&self, now: Instant) -> Vec<Party> {
         let is_passed_over = |(party, all): &(&Party, &VecDeque<Held>)| {

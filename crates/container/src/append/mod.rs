@@ -7,5 +7,5 @@ pub mod group_commit;
 pub mod overload;
 pub mod pending;
 pub mod throttle;
+pub mod transaction_rates;
 pub mod window;
-pub mod writers_share;

@@ -10,8 +10,7 @@ use std::time::{Duration, Instant};
 use anabranch_model::Lsn;
 
 use crate::tuning::{
-    BEHIND_FROM_SHARE, BEHIND_UNTIL_SHARE, BEST_LATENCY_DRIFT, EASING_BELOW_SHARE, OVERLOAD_SPAN,
-    STANDING_DELAY,
+    BEHIND_FROM_SHARE, BEHIND_UNTIL_SHARE, BEST_LATENCY_DRIFT, OVERLOAD_SPAN, STANDING_DELAY,
 };
 
 pub struct OverloadDetector {
@@ -37,10 +36,6 @@ impl OverloadDetector {
     /// It would fall behind now, if it were not already.
     pub fn is_acute(&self) -> bool {
         self.share > BEHIND_FROM_SHARE
-    }
-
-    pub fn is_easing(&self) -> bool {
-        self.share < EASING_BELOW_SHARE
     }
 
     pub fn on_sent(&mut self, until: Lsn, now: Instant) {

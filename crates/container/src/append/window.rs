@@ -1,8 +1,12 @@
-//! How much transactions and pulls may have on its way to the log.
+//! How much may be on its way to the log.
 //!
-//! Writers' appends wait behind it, so it should be little. But a fixed amount would be too much for a slow disk, and
-//! would cap the rate at that much for each round trip to a distant one. So entries are timed, as in congestion control
-//! for background traffic. The window shrinks when one takes much longer than the log does at its best, and otherwise grows.
+//! Writers' appends wait behind transactions and pulls, so those should have little. But a fixed amount would be too much for
+//! a slow disk, and would cap the rate at that much for each round trip to a distant one. So entries are timed, as in congestion
+//! control for background traffic. The window shrinks when one takes much longer than the log does at its best, and otherwise grows.
+//!
+//! Writers are held to a window of that size too while the container is [behind](super::overload). A host that is offered more
+//! than it can carry would otherwise spend itself on taking events in, and its stages would get none of them out. No rate is
+//! set, so if writers are not what delays the log, they lose nothing.
 //!
 //! Logs that share a disk all aim for the same time, so what they add to a writer's wait does not grow with their number.
 //! That holds because no one takes the others' bytes for distance until its own window can shrink no further.
@@ -12,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::Lsn;
 
+use super::admission::Class;
 use crate::tuning::{BULK_DELAY, WINDOW_RANGE, WINDOW_STEPS};
 
 pub(crate) struct Window {
@@ -26,6 +31,8 @@ pub(crate) struct Window {
     /// What writers have in each entry that is not durable yet, and the sum of that.
     writers: VecDeque<(Lsn, u64)>,
     writers_bytes: u64,
+    /// The container is behind.
+    pub binds_writers: bool,
 }
 
 struct Timed {
@@ -48,6 +55,7 @@ impl Window {
             timed: None,
             writers: VecDeque::new(),
             writers_bytes: 0,
+            binds_writers: false,
         }
     }
 
@@ -55,20 +63,19 @@ impl Window {
         self.bytes
     }
 
-    /// Writers' bytes do not count against it. One who fills the disks would otherwise keep it shut for ever.
-    pub fn has_room(&self, flying_bytes: u64) -> bool {
-        flying_bytes.saturating_sub(self.writers_bytes) < self.bytes()
+    /// Neither class's bytes count against the other. Whoever fills the disks would otherwise keep it shut for ever.
+    pub fn has_room(&self, class: Class, flying_bytes: u64) -> bool {
+        match class {
+            Class::Bulk => flying_bytes.saturating_sub(self.writers_bytes) < self.bytes,
+            Class::Writers if self.binds_writers => self.writers_bytes < self.bytes,
+            Class::Writers => flying_bytes < self.bytes + self.widest_bytes,
+        }
     }
 
     pub fn note_writers(&mut self, lsn: Lsn, bytes: u64) {
         self.writers_bytes += bytes;
         let earlier_bytes = self.writers.pop_back_if(|(last, _)| *last == lsn).map_or(0, |(_, bytes)| bytes);
         self.writers.push_back((lsn, earlier_bytes + bytes));
-    }
-
-    /// The limit for writers, which a full window must not hold up.
-    pub fn direct_bytes(&self) -> u64 {
-        self.bytes + self.widest_bytes
     }
 
     /// Notes that the entries before `until` have just been sent, and that `flying_bytes` are not yet durable.

@@ -85,8 +85,7 @@ impl Core {
     /// Whether a stream's transactions make an object in a moment, however little each of them has, as those of
     /// thousands of workers do. Their commits then wait longer, so this ends as soon as the worst is over.
     fn gathers_small_appends(&self, stream: StreamId) -> bool {
-        let gathered_bytes =
-            self.writers_share.transactions_bytes_per_s(stream) * GATHERING_WHEN_BEHIND.as_secs_f64();
+        let gathered_bytes = self.transaction_rates.bytes_per_s(stream) * GATHERING_WHEN_BEHIND.as_secs_f64();
         self.overload.is_acute() && gathered_bytes > self.smallest_object_bytes() as f64
     }
 
@@ -191,14 +190,9 @@ impl Core {
         !parties.is_empty()
     }
 
-    /// Transactions and pulls earn writers their share.
     pub(super) fn record_bulk_stored(&mut self, append: &Append) {
         if let Ok((stream, _)) = self.state().destination(append) {
-            self.writers_share.on_transaction_stored(
-                stream,
-                append.bytes.into(),
-                self.admission.streams(Class::Writers),
-            );
+            self.transaction_rates.add(stream, append.bytes);
         }
     }
 

@@ -8,28 +8,21 @@ use crate::Pending;
 use crate::append::admission::Class;
 use crate::append::throttle::Throttle;
 use crate::append::window::Window;
-use crate::append::writers_share::WritersShare;
 
 pub(super) struct Capacity<'a> {
     pub machine: &'a Replicated<State>,
     pub throttle: &'a Throttle,
     pub window: &'a Window,
-    pub writers_share: &'a WritersShare,
     pub limits: &'a Limits,
 }
 
 impl Capacity<'_> {
     pub fn has_room_for(&self, class: Class, pending: &Pending) -> bool {
-        let fits = match class {
-            Class::Writers => {
-                self.writers_share.allows_writers() && flying_bytes(self.machine) < self.window.direct_bytes()
-            }
-            Class::Bulk => self.window.has_room(flying_bytes(self.machine)),
-        };
-        fits && self
-            .machine
-            .allowance()
-            .is_some_and(|limit_bytes| self.is_paid_for(class, pending, limit_bytes))
+        self.window.has_room(class, flying_bytes(self.machine))
+            && self
+                .machine
+                .allowance()
+                .is_some_and(|limit_bytes| self.is_paid_for(class, pending, limit_bytes))
     }
 
     /// Nothing is saved up for an append that will not be stored, since its sender needs the answer to go on.

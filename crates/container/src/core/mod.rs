@@ -37,7 +37,7 @@ use super::read::cache::Cache;
 use super::tiering::listings::Listings;
 use crate::Settings;
 use crate::append::overload::OverloadDetector;
-use crate::append::writers_share::WritersShare;
+use crate::append::transaction_rates::TransactionRates;
 use crate::beat::{Beat, SnapshotTimer};
 use crate::tuning::POLL_INTERVAL;
 use crate::{Pending, Slot};
@@ -54,7 +54,7 @@ pub(super) struct Core {
     throttle: Throttle,
     window: Window,
     overload: OverloadDetector,
-    writers_share: WritersShare,
+    transaction_rates: TransactionRates,
     /// `None` while no log server is in touch.
     largest_event_bytes: Option<u64>,
     pub bypass: Bypass,
@@ -123,7 +123,7 @@ impl Core {
             throttle: Throttle::new(env.now()),
             window: Window::new(settings.bulk_window_bytes),
             overload: OverloadDetector::new(env.now()),
-            writers_share: WritersShare::new(settings.object_bytes, env.now()),
+            transaction_rates: TransactionRates::new(env.now()),
             largest_event_bytes: None,
             bypass: Bypass::default(),
             waiters: VecDeque::new(),
@@ -376,7 +376,6 @@ impl Core {
             let lsn = self.machine.propose_or_halt(record, &events, SpaceClass::Data);
             if class == Class::Writers {
                 self.window.note_writers(lsn, flying_bytes(&self.machine).saturating_sub(before_bytes));
-                self.writers_share.on_writer_stored(stored_bytes);
             } else {
                 self.record_bulk_stored(&append);
             }
@@ -462,8 +461,7 @@ impl Core {
         while let Some((turn, pending)) = self.admission.pop(|class, next| {
             let (machine, throttle, window, limits) =
                 (&self.machine, &self.throttle, &self.window, &self.limits);
-            Capacity { machine, throttle, window, writers_share: &self.writers_share, limits }
-                .has_room_for(class, next)
+            Capacity { machine, throttle, window, limits }.has_room_for(class, next)
                 || (is_throttled(class) && next.slot.holds_up_answer(now))
         }) {
             if is_throttled(turn.class) {
@@ -487,14 +485,8 @@ impl Core {
         if self.overload.update(now, durable, self.env.awake_for()) {
             self.env.count("container_fell_behind");
         }
-        let is_behind = self.overload.is_behind();
-        // A throttled log is shared out by the throttle.
-        let wait_for_log = !self.throttle.is_limiting() && self.admission.next(Class::Bulk).is_some();
-        self.writers_share.update(
-            now,
-            &self.overload,
-            is_behind && (wait_for_log || self.bypass.is_late(now)),
-        );
+        self.window.binds_writers = self.overload.is_behind();
+        self.transaction_rates.update(now);
     }
 
     /// They come before any append that waits for room, so few numbers are left waiting when the log fills.
@@ -517,7 +509,6 @@ impl Core {
             machine: &self.machine,
             throttle: &self.throttle,
             window: &self.window,
-            writers_share: &self.writers_share,
             limits: &self.limits,
         }
     }
