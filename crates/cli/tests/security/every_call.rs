@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use anabranch_client::{Error, Secret};
 use anabranch_model::{Address, Grant, Principal, Right, codec};
@@ -113,7 +114,15 @@ fn no_token_reaches_a_nodes_own_calls_or_any_node_but_a_host() -> Result<()> {
                 );
             }
             for request in bare(&FOR_NODES) {
-                assert!(!is_denied(&request, &as_node, &node.address).await?, "{} denied a node", node.name);
+                let denied = is_denied(&request, &as_node, &node.address);
+                let denied = match name(&request) {
+                    // Once it is let in, this call never gets a reply.
+                    "WatchKeeper" => {
+                        rig.env.timeout(Duration::from_secs(2), denied).await.unwrap_or(Ok(false))
+                    }
+                    _ => denied.await,
+                };
+                assert!(!denied?, "{} denied a node", node.name);
             }
         }
         Ok(())

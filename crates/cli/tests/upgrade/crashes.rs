@@ -8,19 +8,21 @@ use anabranch_registry::records::LogRecord;
 use crate::upgrade::checks::Expected;
 use crate::upgrade::fixture::{Deployment, NODES};
 
-/// So the command itself has no step between "not begun" and "done".
+/// It first names the keepers, under a key that the release never reads. So it has no step between "not begun" and "done".
 #[test]
-fn the_command_makes_one_write_which_the_release_cannot_read() {
+fn the_command_takes_effect_by_one_write_which_the_release_cannot_read() {
     let deployment = Deployment::new();
     let objects = || Vec::from_iter(deployment.objects("").iter().map(|it| std::fs::read(it).unwrap()));
     let (rows, stored) = (deployment.rows(), objects());
     deployment.upgrade().unwrap();
     let mut changed = deployment.rows();
-    assert!(changed.len() == rows.len() && objects() == stored);
+    assert!(changed.len() == rows.len() + 1 && objects() == stored);
     changed.retain(|row| !rows.contains(row));
-    let [(key, written)] = &changed[..] else { panic!("{changed:?}") };
+    let [(key, written), (keepers, named)] = &changed[..] else { panic!("{changed:?}") };
+    assert!(keepers.starts_with("keepers/") && rows.iter().all(|(key, _)| !key.starts_with("keepers/")));
     let last_write = rows.iter().map(|(_, row)| row.revision.0).max().unwrap();
-    assert_eq!((key.as_str(), written.revision.0), ("cluster/id", last_write + 1));
+    assert_eq!(named.revision.0, last_write + 1);
+    assert_eq!((key.as_str(), written.revision.0), ("cluster/id", last_write + 2));
     // Every node of the release reads this first, and stops at a version other than 6.
     assert!(written.value[0] == REGISTRY.version && REGISTRY.version > 6);
 }
