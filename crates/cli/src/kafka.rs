@@ -2,11 +2,15 @@
 
 use std::net::IpAddr;
 
-use anabranch_model::Address;
-use anabranch_platform::Env;
+use anabranch_kafka::{Security, Tls};
+use anabranch_model::{Address, Secret};
+use anabranch_platform::{Env, Socket};
+use anabranch_registry::Registry;
+use anabranch_tls::NodeCerts;
 use anabranch_wire::calls::events::ListenerInbox;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Args;
+use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
 use crate::node::{NodeArgs, bind};
@@ -14,9 +18,21 @@ use crate::node::{NodeArgs, bind};
 /// The listener has one part in so many of its host's memory.
 const MEMORY_SHARE: u64 = 8;
 
+struct Certificates(NodeCerts);
+
+impl Tls for Certificates {
+    fn accept(&self, socket: Socket) -> BoxFuture<'_, std::io::Result<Socket>> {
+        Box::pin(self.0.accept_https(socket))
+    }
+
+    fn as_bearer(&self, env: &Env, token: Secret) -> Env {
+        env.with_tls(Some(self.0.credentials_for(token)))
+    }
+}
+
 #[derive(Args)]
 pub struct KafkaArgs {
-    /// Where to serve Kafka's clients. It takes an eighth of --memory, and cannot be used with --certs
+    /// Where to serve Kafka's clients. It takes an eighth of --memory. With --certs, they use TLS and SASL
     #[arg(long, value_name = "HOST:PORT")]
     kafka: Option<Address>,
 
@@ -34,20 +50,19 @@ impl KafkaArgs {
     /// Gives the address that clients are told, if there is a listener. `host` is that of the host itself.
     pub async fn start(
         &self,
+        (host_env, registry): (&Env, &Registry),
         node: &NodeArgs,
         host: &Address,
         host_bytes: u64,
     ) -> Result<Option<(Address, ListenerInbox)>> {
         let Some(wanted) = self.kafka.clone() else { return Ok(None) };
-        ensure!(
-            node.certs().is_none(),
-            "the Kafka listener cannot check tokens, so --kafka cannot be used with --certs"
-        );
+        let (host_env, certs) = (host_env.clone(), node.certs().cloned());
+        let security = certs.clone().map(|certs| Security::new(&host_env, registry, Certificates(certs)));
         let ((listening, bound), (serve, allowed)) = (oneshot::channel(), oneshot::channel());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let run =
             async move {
-                let env = Env::real();
+                let env = Env::real().with_tls(certs).reporting_with(&host_env);
                 let listener = bind(&env, "kafka", &wanted).await;
                 let address = listener.as_ref().map(|it| it.address());
                 listening
@@ -56,7 +71,7 @@ impl KafkaArgs {
                     }))
                     .ok();
                 if let (Ok(listener), Ok(settings)) = (listener, allowed.await) {
-                    let Err(error) = anabranch_kafka::run(env, listener, settings).await;
+                    let Err(error) = anabranch_kafka::run(env, listener, settings, security).await;
                     tracing::error!(%error, "the Kafka listener has stopped");
                 }
             };

@@ -8,15 +8,19 @@ use anabranch_client::Client;
 use anabranch_model::{Address, Error, Result};
 use anabranch_platform::{Backoff, Env, Listener};
 use anabranch_wire::calls::events::ListenerInbox;
-use tokio::sync::Semaphore;
 
+use crate::access::Security;
 use crate::brokers::Brokers;
 use crate::cached::Cached;
 use crate::coordinators::Coordinators;
 use crate::memory::Memory;
+use crate::metrics::{self, Traffic};
 use crate::partition::Partitions;
+use crate::places::Places;
 use crate::topics::Topics;
-use crate::tuning::{CALL_DEADLINE, LONGEST_WAIT, MEMORY_BYTES_PER_CONNECTION};
+use crate::tuning::{
+    CALL_DEADLINE, LONGEST_WAIT, MEMORY_BYTES_PER_CONNECTION, MEMORY_BYTES_PER_TLS_CONNECTION,
+};
 use crate::{connection, retention};
 
 #[derive(Clone, Debug)]
@@ -49,6 +53,9 @@ pub(crate) struct Broker {
     pub env: Env,
     pub settings: Settings,
     pub client: Client,
+    pub security: Option<Arc<Security>>,
+    pub places: Arc<Places>,
+    pub traffic: Traffic,
     pub memory: Memory,
     pub brokers: Cached<Brokers>,
     pub topics: Topics,
@@ -56,55 +63,70 @@ pub(crate) struct Broker {
     pub coordinators: Coordinators,
 }
 
-/// It fails only in a secure cluster, where a listener that knows no SASL would let anyone in with a node's rights.
-pub async fn run(env: Env, mut listener: Box<dyn Listener>, settings: Settings) -> Result<Infallible> {
-    if env.is_secure() {
+/// It fails only if a secure cluster gives it no `security`, since it would then let anyone in with a node's rights.
+pub async fn run(
+    env: Env,
+    mut listener: Box<dyn Listener>,
+    settings: Settings,
+    security: Option<Arc<Security>>,
+) -> Result<Infallible> {
+    if env.is_secure() != security.is_some() {
         return Err(Error::Invalid(
-            "the Kafka listener cannot check tokens, so a secure cluster has none".into(),
+            "a Kafka listener checks tokens if its cluster is secure, and only then".into(),
         ));
     }
-    let broker = Broker::connect(&env, settings).await;
+    let broker = Broker::connect(&env, settings, security).await;
+    metrics::report(&broker);
     let _takeovers = env.spawn(broker.clone().take_up_shards());
     let _tasks = (env.spawn(retention::run(broker.clone())), env.spawn(broker.clone().drop_what_is_idle()));
-    // The host's other nodes must still find descriptors, of which they have twice this share in reserve.
-    let most = (broker.settings.memory_bytes / 2 / MEMORY_BYTES_PER_CONNECTION)
-        .min(env.descriptor_shares().handshakes);
-    let (connections, mut backoff) = (Arc::new(Semaphore::new(most)), Backoff::default());
+    let mut backoff = Backoff::default();
     loop {
         let Ok(socket) = listener.accept().await else {
             backoff.wait(&env).await;
             continue;
         };
         backoff.reset();
-        let Ok(place) = connections.clone().try_acquire_owned() else {
-            env.count("kafka_connection_refused");
-            continue;
-        };
-        let serve = connection::serve(broker.clone(), socket);
-        env.spawn(async move {
-            serve.await;
-            drop(place);
-        })
-        .detach();
+        match broker.places.admit() {
+            Some((place, evicted)) => {
+                env.spawn(connection::serve(broker.clone(), socket, place, evicted)).detach()
+            }
+            None => env.count("kafka_connection_refused"),
+        }
+        // It settles in its place, or sees that it has been evicted, before the next comes.
+        tokio::task::yield_now().await;
+    }
+}
+
+pub(crate) fn client_settings() -> anabranch_client::Settings {
+    anabranch_client::Settings {
+        datagrams: false,
+        call_deadline: Some(CALL_DEADLINE),
+        write_deadline: Some(LONGEST_WAIT),
+        ..Default::default()
     }
 }
 
 impl Broker {
-    async fn connect(env: &Env, settings: Settings) -> Arc<Self> {
-        let chosen = anabranch_client::Settings {
-            datagrams: false,
-            call_deadline: Some(CALL_DEADLINE),
-            write_deadline: Some(LONGEST_WAIT),
-            ..Default::default()
-        };
+    async fn connect(env: &Env, settings: Settings, security: Option<Arc<Security>>) -> Arc<Self> {
         let mut backoff = Backoff::default();
         let client = loop {
-            match Client::connect_with(env, std::slice::from_ref(&settings.host), chosen.clone()).await {
+            match Client::connect_with(env, std::slice::from_ref(&settings.host), client_settings()).await {
                 Ok(client) => break client,
                 Err(_) => backoff.wait(env).await,
             }
         };
+        let mut connection_bytes = MEMORY_BYTES_PER_CONNECTION;
+        if let Some(security) = &security {
+            security.catch_up().await;
+            connection_bytes += MEMORY_BYTES_PER_TLS_CONNECTION;
+        }
+        // The host's other nodes must still find descriptors, of which they have twice this share in reserve.
+        let connections =
+            (settings.memory_bytes / 2 / connection_bytes).min(env.descriptor_shares().handshakes);
         Arc::new_cyclic(|broker| Self {
+            security,
+            places: Places::new(connections),
+            traffic: Traffic::default(),
             env: env.clone(),
             memory: Memory::new(settings.memory_bytes),
             brokers: Brokers::cached(env, &client, &settings),

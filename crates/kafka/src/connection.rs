@@ -11,23 +11,55 @@ use kafka_protocol::messages::ApiKey;
 use tokio::io::{
     AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader,
 };
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::access::Caller;
 use crate::api::{self, Pending, Session};
 use crate::broker::Broker;
-use crate::request::{Close, Frame};
+use crate::places::Place;
+use crate::request::{Close, Frame, Reply};
+use crate::sasl;
 use crate::tuning::*;
 
-pub async fn serve(broker: Arc<Broker>, Socket { reader, writer, peer, .. }: Socket) {
-    let session = Arc::new(Session::new(broker));
+/// `evicted` fails if the connection must give way to another before its client is known.
+pub async fn serve(broker: Arc<Broker>, socket: Socket, place: Place, evicted: oneshot::Receiver<()>) {
+    let peer = socket.peer;
+    let Err(Close(why)) = converse(broker, socket, place, evicted).await;
+    tracing::debug!(?peer, why, "a Kafka connection has ended");
+}
+
+async fn converse(
+    broker: Arc<Broker>,
+    socket: Socket,
+    mut place: Place,
+    evicted: oneshot::Receiver<()>,
+) -> Result<Infallible, Close> {
+    let (env, peer) = (&broker.env, socket.peer);
+    let identify = async {
+        let Some(security) = &broker.security else {
+            place.settle(&Caller::ANYONE);
+            return Ok((socket.reader, socket.writer, Caller::ANYONE));
+        };
+        let Socket { mut reader, mut writer, .. } =
+            env.pace_handshake(peer, security.tls.accept(socket)).await?;
+        let caller =
+            sasl::authenticate(&broker, security, (&mut reader, &mut writer), peer, |it| place.settle(it));
+        caller.await.map(|caller| (reader, writer, caller))
+    };
+    let (reader, writer, caller) = tokio::select! {
+        biased;
+        Err(_) = evicted => return Err("it has no place".into()),
+        identified = env.timeout(AUTHENTICATION_TIMEOUT, Box::pin(identify)) => identified.ok_or("it showed no token")??,
+    };
+    let session = Arc::new(Session::new(broker.clone(), caller, peer));
     let ((sender, pending), unanswered) = (mpsc::channel(PIPELINED_REQUESTS), watch::Sender::new(0));
     let reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
-    let Err(Close(why)) = tokio::select! {
+    tokio::select! {
         biased;
-        ended = write_replies(&session.broker, writer, pending, &unanswered) => ended,
+        () = session.caller.revoked() => Err("its token has ended".into()),
+        ended = write_replies(&broker, writer, pending, &unanswered) => ended,
         ended = take_requests(&session, reader, sender, &unanswered) => ended,
-    };
-    tracing::debug!(?peer, why, "a Kafka connection has ended");
+    }
 }
 
 async fn take_requests(
@@ -38,8 +70,16 @@ async fn take_requests(
 ) -> Result<Infallible, Close> {
     let (env, mut count) = (&session.broker.env, unanswered.subscribe());
     loop {
-        let frame = read_frame(&session.broker, &mut reader).await?;
-        let is_pipelined = frame.header()?.key == ApiKey::Produce;
+        let limit = |key| if key == ApiKey::Produce as i16 { MAX_PRODUCE_BYTES } else { MAX_REQUEST_BYTES };
+        let frame = read_frame(&session.broker, &mut reader, limit).await?;
+        let key = frame.header()?.key;
+        let is_pipelined = key == ApiKey::Produce;
+        let timeout = if matches!(key, ApiKey::JoinGroup | ApiKey::SyncGroup) {
+            REBALANCE_REQUEST_TIMEOUT
+        } else {
+            REQUEST_TIMEOUT
+        };
+        session.broker.traffic.note_request(key, frame.bytes.len());
         unanswered.send_modify(|count| *count += 1);
         let fills_window = *count.borrow() >= PRODUCER_WINDOW;
         let serve = async {
@@ -51,7 +91,7 @@ async fn take_requests(
         // A producer that wants no answer may leave at once, and its batches are still stored.
         tokio::select! {
             biased;
-            served = env.timeout(REQUEST_TIMEOUT, serve) => served.ok_or("a request took too long")??,
+            served = env.timeout(timeout, serve) => served.ok_or("a request took too long")??,
             () = has_left(&mut reader), if !is_pipelined => return Err("the client has left".into()),
         }
     }
@@ -63,11 +103,16 @@ async fn has_left(reader: &mut (impl AsyncBufRead + Unpin)) {
     }
 }
 
-async fn read_frame(broker: &Broker, reader: &mut (impl AsyncRead + Unpin)) -> Result<Frame, Close> {
+/// `limit` is given the number of the request's call.
+pub async fn read_frame(
+    broker: &Broker,
+    reader: &mut (impl AsyncRead + Unpin),
+    limit: impl Fn(i16) -> usize,
+) -> Result<Frame, Close> {
     let Broker { env, memory, .. } = broker;
     let begin = async { Ok::<_, Close>((reader.read_u32().await? as usize, reader.read_i16().await?)) };
     let (length, key) = env.timeout(IDLE_CONNECTION_TIMEOUT, begin).await.ok_or("it was idle")??;
-    let limit = if key == ApiKey::Produce as i16 { MAX_PRODUCE_BYTES } else { MAX_REQUEST_BYTES };
+    let limit = limit(key);
     if length > limit {
         env.count("kafka_request_too_large");
         return Err(format!("a request of {length} bytes is over the limit of {limit}").into());
@@ -96,9 +141,19 @@ async fn write_replies(
 ) -> Result<Infallible, Close> {
     loop {
         if let Some(reply) = pending.recv().await.ok_or("it has no more requests")?.await? {
-            let write = async { writer.write_all(&reply.bytes).await.and(writer.flush().await) };
-            broker.env.timeout(FRAME_TIMEOUT, write).await.ok_or("a reply was not read")??;
+            write_reply(broker, &mut writer, reply).await?;
         }
         unanswered.send_modify(|count| *count -= 1);
     }
+}
+
+pub async fn write_reply(
+    broker: &Broker,
+    writer: &mut (impl AsyncWrite + Unpin),
+    reply: Reply,
+) -> Result<(), Close> {
+    let write = async { writer.write_all(&reply.bytes).await.and(writer.flush().await) };
+    broker.env.timeout(FRAME_TIMEOUT, write).await.ok_or("a reply was not read")??;
+    broker.traffic.note_reply(reply.bytes.len());
+    Ok(())
 }

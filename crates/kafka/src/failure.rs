@@ -34,10 +34,15 @@ impl Failure {
         )
     }
 
+    #[must_use]
+    pub fn with_code(self, code: Code) -> Self {
+        Self { code, ..self }
+    }
+
     /// For a call that is not about a partition, and so has no leader to look for.
     pub fn of_admin_call(self) -> Self {
         match self.code {
-            Code::NotLeaderOrFollower => Self { code: Code::RequestTimedOut, ..self },
+            Code::NotLeaderOrFollower => self.with_code(Code::RequestTimedOut),
             _ => self,
         }
     }

@@ -6,30 +6,38 @@
 //! | module | its job |
 //! | --- | --- |
 //! | `connection`, `request`, `memory` | frames, their order, and the limits on what clients can make a listener hold |
+//! | `sasl`, `access`, `places` | who a client is, what it may do, and how many connections it may have |
 //! | `api` | one file for each of Kafka's calls. Every request passes through `api::take` |
 //! | `brokers`, `topics` | what is known of the cluster, which may be a little old |
 //! | `partition` | counts a partition's records, and stores each producer's batch once |
 //! | `coordinators` | the fenced log that keeps groups and transactional ids |
+//! | `groups` | consumer groups, and their offsets |
 //! | `retention` | tells the controller the offsets at which expired records end |
 
+mod access;
 mod api;
 mod broker;
 mod brokers;
 mod cached;
 mod connection;
-#[allow(dead_code, unused_imports, reason = "groups and transactions are about to use it")]
+#[allow(dead_code, unused_imports, reason = "transactions are about to use it")]
 mod coordinators;
 mod failure;
 #[cfg(test)]
 mod fingerprint;
 mod groups;
 mod memory;
+mod metrics;
 mod own_streams;
 mod partition;
+mod places;
 mod request;
 mod retention;
+mod sasl;
 mod topics;
 mod tuning;
 
+pub use access::{Security, Tls};
+pub use anabranch_records::COORDINATORS_STREAM;
 pub use broker::{Settings, run};
 pub use partition::CHECKPOINTS_STREAM;

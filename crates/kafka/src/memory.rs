@@ -50,6 +50,15 @@ impl Pool {
         Room(Some(taken.await.expect("a pool is never closed")))
     }
 
+    /// For whoever has room already, and so must not wait for more. Gives whether there was.
+    pub fn try_to_grow(&self, room: &mut Room, total_bytes: usize) -> bool {
+        let Some(held) = &mut room.0 else { return false };
+        let more = total_bytes.saturating_sub(held.num_permits());
+        let more =
+            u32::try_from(more).ok().and_then(|more| self.room.clone().try_acquire_many_owned(more).ok());
+        more.map(|more| held.merge(more)).is_some()
+    }
+
     /// For something of which a connection has only one at a time.
     pub async fn take_unless_small(&self, bytes: usize) -> Room {
         if bytes > UNCOUNTED_BYTES { self.take(bytes).await } else { Room::default() }

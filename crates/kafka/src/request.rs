@@ -11,6 +11,8 @@ use kafka_protocol::protocol::{Decodable, Encodable};
 use crate::memory::{Memory, Room};
 use crate::tuning::{MAX_REQUEST_FIELDS, MEMORY_BYTES_PER_FIELD, UNCOUNTED_BYTES};
 
+const HEADER_BYTES: usize = 8;
+
 /// Why a connection is closed. Kafka's protocol has no reply to a request that cannot be understood.
 #[derive(Debug)]
 pub struct Close(pub String);
@@ -58,6 +60,15 @@ impl Frame {
             (bytes.try_get_i16()?, bytes.try_get_i16()?, bytes.try_get_i32()?);
         let key = ApiKey::try_from(key).map_err(|()| format!("there is no call {key}"))?;
         Ok(Header { key, version, correlation_id })
+    }
+
+    /// It follows the header's numbers, in the same form in every version.
+    pub fn client_id(&self) -> String {
+        let read = |mut rest: &[u8]| {
+            let length = usize::try_from(rest.try_get_i16().ok()?).ok()?;
+            Some(String::from_utf8_lossy(rest.get(..length)?).into_owned())
+        };
+        self.bytes.get(HEADER_BYTES..).and_then(read).unwrap_or_default()
     }
 
     pub async fn decode<R: Decodable>(self, memory: &Memory) -> Result<(R, RequestRoom), Close> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anabranch_client::{Client, Stream, TopicDescription};
-use anabranch_model::{Error, Place, Result, Retention, StreamName, StreamSettings};
+use anabranch_model::{Error, Place, Result, Retention, Right, StreamName, StreamSettings};
 use anabranch_platform::Env;
 use anabranch_records::{COORDINATORS_STREAM, Partition};
 use futures::FutureExt;
@@ -12,6 +12,7 @@ use kafka_protocol::ResponseError as Code;
 use parking_lot::Mutex;
 
 use crate::CHECKPOINTS_STREAM;
+use crate::access::Caller;
 use crate::cached::Cached;
 use crate::failure::{Failure, Outcome};
 use crate::partition::Checkpoint;
@@ -56,14 +57,26 @@ impl Topics {
         self.get(name, false).await
     }
 
+    /// For reading or writing its records.
+    pub async fn recent_for(&self, caller: &Caller, right: Right, name: &str) -> Outcome<Arc<Topic>> {
+        caller.require(right, name)?;
+        self.recent(name).await
+    }
+
+    /// For describing it.
+    pub async fn fresh_for(&self, caller: &Caller, name: &str) -> Outcome<Arc<Topic>> {
+        caller.require_sight(name)?;
+        self.fresh(name).await
+    }
+
     /// See [`Cached::fresh`].
     pub async fn fresh(&self, name: &str) -> Outcome<Arc<Topic>> {
         self.get(name, true).await
     }
 
     /// For a call that changes a topic, or that must see an earlier change. It waits for the controller.
-    pub async fn latest(&self, name: &str) -> Outcome<Topic> {
-        open(self.client.clone(), parse_name(name)?).await.map_err(not_opened)
+    pub async fn latest(&self, client: &Client, name: &str) -> Outcome<Topic> {
+        open(client.clone(), parse_name(name)?).await.map_err(not_opened)
     }
 
     async fn get(&self, name: &str, must_be_fresh: bool) -> Outcome<Arc<Topic>> {
@@ -85,9 +98,15 @@ impl Topics {
         Arc::new(Cached::new(&self.env, move |_| open(client.clone(), name.clone()).boxed()))
     }
 
-    pub async fn create(&self, name: &str, partitions: u32, retention: Retention) -> Outcome<()> {
+    pub async fn create(
+        &self,
+        client: &Client,
+        name: &str,
+        partitions: u32,
+        retention: Retention,
+    ) -> Outcome<()> {
         let (name, settings) = (parse_name(name)?, StreamSettings { retention, ..Default::default() });
-        self.client.create_topic(name.as_str(), partitions, None, settings).await?;
+        client.create_topic(name.as_str(), partitions, None, settings).await?;
         self.forget(&name);
         Ok(())
     }

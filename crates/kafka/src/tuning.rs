@@ -27,6 +27,8 @@ pub const PRODUCER_WINDOW: usize = 5;
 pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// Any client has given up by then, and a request that names thousands of topics could otherwise go on for much longer.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
+/// A member waits for the others for as long as the slowest asks, and closes its connection when it has had enough.
+pub const REBALANCE_REQUEST_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// A fetch gives no more than this, unless its first batch is larger.
 pub const MAX_FETCH_BYTES: usize = 8 << 20;
@@ -99,3 +101,31 @@ pub const COORDINATORS_MEMORY_SHARE: usize = 4;
 /// Neither limit is lower than this.
 pub const LEAST_SHARD_BYTES: usize = 1 << 20;
 pub const MEMORY_BYTES_PER_ROW: usize = 192;
+
+/// Of a group's id, an instance's, or a protocol's name. Kafka's tools make none that is nearly so long.
+pub const MAX_ID_BYTES: usize = 512;
+pub const MAX_PROTOCOLS: usize = 16;
+/// A rebalance takes time in proportion to the square of this.
+pub const MAX_MEMBERS: usize = 2000;
+/// Of a group's members with their metadata. With their assignments, they fit in one append.
+pub const MAX_GROUP_BYTES: usize = 3 << 20;
+/// In milliseconds. Kafka allows from 6 s to half an hour.
+pub const SESSION_TIMEOUTS: std::ops::RangeInclusive<u32> = 1000..=3_600_000;
+/// After a group could not be stored because a transaction could not be ended.
+pub const STORE_RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// As in Kafka.
+pub const MAX_OFFSET_METADATA_BYTES: usize = 4096;
+/// A group is forgotten once it has had neither members nor commits for so long. Kafka's week goes with its week of
+/// retention, and topics here keep everything by default.
+pub const OFFSETS_KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
+/// So a group that has neither members nor offsets is forgotten within ten minutes, as in Kafka.
+pub const UPKEEPS_PER_GROUP_SWEEP: u32 = 60;
+/// A large reply about groups waits for this much room before it begins, so that it seldom needs more.
+pub const LEAST_GROUPS_REPLY_ROOM_BYTES: usize = 1 << 20;
+
+/// A client has so long for TLS and SASL together.
+pub const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// Until then, its requests hold little more than a token.
+pub const MAX_STRANGERS_REQUEST_BYTES: usize = 4 << 10;
+/// What TLS may hold for a connection, in both directions.
+pub const MEMORY_BYTES_PER_TLS_CONNECTION: usize = 128 << 10;

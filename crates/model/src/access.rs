@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::{ClientName, Error, Result, StreamName, TokenId, WriterId, WriterName};
 
 const SECRET_PREFIX: &str = "anb_";
+/// Kafka's listeners keep every client's groups and offsets in such streams, so no right to a mere prefix reaches them.
+const LISTENERS_PREFIX: &str = "kafka-listeners.";
 const SECRET_BYTES: usize = 32;
 
 /// A token as its bearer has it. It cannot be printed or encoded by accident.
@@ -134,6 +136,9 @@ impl Principal {
     /// A group's changelog is open to whoever may use the group: its owner, and its sources' administrators. If it was
     /// made without an owner, a token that may write to it by its whole name stands for one.
     pub fn may(&self, right: Right, stream: &StreamName) -> bool {
+        if stream.as_str().starts_with(LISTENERS_PREFIX) && right != Right::Monitor {
+            return self.is_cluster_admin();
+        }
         let Some(changelog) = stream.as_changelog() else { return self.is_granted(right, stream.as_str()) };
         let on_sources = |right| changelog.sources().all(|source| self.is_granted(right, source));
         let is_owner = match changelog.owner {

@@ -100,6 +100,12 @@ impl Env {
         Self { is_urgent: true, ..self.clone() }
     }
 
+    /// The same, but what it counts is among the other's metrics.
+    #[must_use]
+    pub fn reporting_with(&self, other: &Self) -> Self {
+        Self { metrics: other.metrics.clone(), ..self.clone() }
+    }
+
     /// The same machine, as if it had just started another build. It is for tests of upgrades.
     #[must_use]
     pub fn as_build(&self, build: Build) -> Self {

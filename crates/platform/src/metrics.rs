@@ -27,6 +27,7 @@ pub enum Timing {
 }
 
 type Examiner = Box<dyn Fn() -> Option<HealthReport> + Send>;
+type Readings = Box<dyn Fn() -> Vec<Reading> + Send>;
 
 #[derive(Default)]
 pub struct Metrics {
@@ -34,6 +35,7 @@ pub struct Metrics {
     timings: [Mutex<Latencies>; Timing::Sync as usize + 1],
     registry_requests: AtomicU64,
     examiner: Mutex<Option<Examiner>>,
+    other_readings: Mutex<Option<Readings>>,
 }
 
 impl Metrics {
@@ -66,6 +68,11 @@ impl Metrics {
         *self.examiner.lock() = Some(Box::new(examine));
     }
 
+    /// For a part of the process that is beside the node, such as a Kafka listener. `read` must hold that only weakly.
+    pub fn read_also(&self, read: impl Fn() -> Vec<Reading> + Send + 'static) {
+        *self.other_readings.lock() = Some(Box::new(read));
+    }
+
     /// For a role that is ready once it listens, and tells only how many requests it has had. Gives what counts one.
     pub fn report_requests(&self) -> impl Fn() + use<> {
         let count = Arc::new(Mutex::new(0_u64));
@@ -81,10 +88,12 @@ impl Metrics {
 
     pub fn examine(&self) -> HealthReport {
         let health_report = self.examiner.lock().as_ref().and_then(|examine| examine());
-        health_report.unwrap_or_else(|| HealthReport {
+        let mut report = health_report.unwrap_or_else(|| HealthReport {
             obstacles: vec!["it is starting, or waiting for the registry".into()],
             ..HealthReport::default()
-        })
+        });
+        report.readings.extend(self.other_readings.lock().iter().flat_map(|read| read()));
+        report
     }
 }
 

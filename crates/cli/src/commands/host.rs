@@ -117,7 +117,8 @@ pub fn run(settings: &Settings) -> Result<()> {
         let routes = api::routes(&env, node.address.clone(), &registry).merge(monitor::routes(&env, None));
         settings.node.serve_http(&env, Some(&registry), routes).await?;
         crate::compactor::start(&node, settings.node.certs().cloned(), memory_bytes)?;
-        let kafka = settings.kafka.start(&settings.node, &node.address, memory_bytes).await?;
+        let kafka =
+            settings.kafka.start((&env, &registry), &settings.node, &node.address, memory_bytes).await?;
         let chosen = anabranch_host::Settings { kafka, ..chosen };
         announce(&listener.address());
         let host = anabranch_host::run(&env, node, registry.clone(), storage, listener, chosen);

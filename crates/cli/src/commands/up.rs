@@ -51,8 +51,8 @@ pub struct Settings {
     listen: Vec<Address>,
 
     /// Where the first hosts listen for Kafka's clients. By default the first is on port 9092, if that is free and --listen is
-    /// as usual. All others take free ports. With --secure, none listens
-    #[arg(long, conflicts_with = "secure", value_delimiter = ',', value_parser = crate::units::item::<Address>, value_name = "HOST:PORT,...")]
+    /// as usual. All others take free ports
+    #[arg(long, value_delimiter = ',', value_parser = crate::units::item::<Address>, value_name = "HOST:PORT,...")]
     kafka: Vec<Address>,
 
     /// Use TLS and tokens. The certificates and an administrator's token are made in the data folder
@@ -208,7 +208,7 @@ impl Settings {
             hosts: self.hosts.get(),
             first_hosts: first_hosts.collect::<Result<_>>()?,
             http: Some(http.map(|(role, address)| Ok((role, address.parse()?))).collect::<Result<_>>()?),
-            kafka: Some(kafka).filter(|_| !self.secure),
+            kafka: Some(kafka),
             flags,
             ..Plan::new(std::env::current_exe()?, &self.data_dir)
         })

@@ -1,5 +1,6 @@
 //! A real Kafka client, kcat, against real hosts.
 
+use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
@@ -75,8 +76,7 @@ fn kcat_the_command_and_http_put_a_key_in_the_same_partition() {
     let found = kcat(&brokers, "", "-C -t cards -e -q -f %k,%p,%s,%h\\n");
     let own = Vec::from_iter(found.iter().filter_map(|it| it.strip_prefix("card-3,")?.split_once(',')));
     assert!(own.iter().map(|it| it.1).eq(["kcat,origin=kcat", "command,", "http,"]), "{found:?}");
-    let places =
-        std::collections::BTreeSet::from_iter(found.iter().map(|it| Vec::from_iter(it.split(',').take(2))));
+    let places = BTreeSet::from_iter(found.iter().map(|it| Vec::from_iter(it.split(',').take(2))));
     assert_eq!((found.len(), places.len()), (41, 20));
     assert_eq!(shell.run("read cards --key card-3"), "kcat\ncommand\nhttp");
     let page: serde_json::Value = serde_json::from_str(&curl(&[&format!("{url}?key=card-3")])).unwrap();
@@ -148,7 +148,6 @@ fn up_says_where_kafkas_clients_connect_and_leaves_a_port_that_is_taken() {
     std::fs::write(shell.folder.path().join("small.toml"), "[log-server]\nbudget = '512MiB'").unwrap();
     let words = format!("up --config small.toml --hosts 1 --listen {}", shell.hosts);
     shell.fails("", &format!("{words} --kafka {}", taken.local_addr().unwrap()), "another port with --kafka");
-    shell.fails("", &format!("{words} --kafka 127.0.0.1:0 --secure"), "cannot be used with");
     let mut up = shell.start(&words);
     let offered = up
         .lines()
@@ -162,13 +161,59 @@ fn up_says_where_kafkas_clients_connect_and_leaves_a_port_that_is_taken() {
 }
 
 #[test]
-fn a_host_with_certificates_opens_no_way_in_without_a_token() {
+fn kcat_in_a_group_goes_on_where_it_left_off_although_every_host_has_been_killed() {
+    let (mut shell, brokers) = cluster();
+    shell.run("stream create numbers --partitions 3");
+    for round in 0..3 {
+        let sent = round * 100..(round + 1) * 100;
+        kcat(&brokers, &numbers(sent.clone()), "-P -t numbers");
+        let read = kcat(&brokers, "", "-E -e -q -X auto.offset.reset=earliest -G counters numbers");
+        assert_eq!(
+            (read.len(), BTreeSet::from_iter(read.iter().map(|it| it.parse().unwrap()))),
+            (100, sent.collect())
+        );
+        for index in 0..3 {
+            let host = &mut shell.node(Role::Host, index).process;
+            host.kill().and_then(|()| host.restart()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_host_with_certificates_serves_kcat_only_under_tls_and_with_a_token_that_has_the_right() {
     let shell = Shell::at("127.0.0.1:1");
-    let plan = Plan {
-        secure: true,
-        kafka: Some(Vec::new()),
-        ..Plan::new(crate::BINARY, shell.folder.path().join("cluster"))
+    let (folder, http) = (shell.folder.path().join("cluster"), Some(Default::default()));
+    let plan =
+        Plan { secure: true, kafka: Some(Vec::new()), hosts: 1, http, ..Plan::new(crate::BINARY, folder) };
+    let mut cluster = plan.flag(Role::LogServer, "--budget=512MiB").start().unwrap();
+    let certs = cluster.certs.clone().unwrap().display().to_string();
+    let host = cluster.node(Role::Host, 0);
+    let (shell, brokers) = (Shell::at(&host.address), host.kafka.clone().unwrap().to_string());
+    let token = |rights: &str| shell.run(&format!("token create client {rights} --certs {certs}"));
+    let tls = format!("-X ssl.ca.location={certs}/ca.pem -X security.protocol=");
+    let sasl = |token: &str| {
+        format!("{tls}sasl_ssl -X sasl.mechanism=PLAIN -X sasl.username=any -X sasl.password={token}")
     };
-    let refusal = plan.flag(Role::LogServer, "--budget=512MiB").start().err().expect("no host starts");
-    assert!(format!("{refusal:#}").contains("cannot check tokens"), "{refusal:#}");
+    let (administrator, reader) = (sasl(&token("--admin greet*")), sasl(&token("--read greet*")));
+    kcat(&brokers, "hello\n", &format!("-P -t greetings {administrator}"));
+    let read = format!("-e -q -X auto.offset.reset=earliest {reader} -G readers greetings");
+    assert_eq!(kcat(&brokers, "", &read), ["hello"]);
+    for refused in
+        [reader, sasl(&format!("anb_{}", "0".repeat(64))), format!("{tls}ssl"), format!("{tls}plaintext")]
+    {
+        let mut kcat = start_kcat(&brokers, &format!("-P -t greetings -X message.timeout.ms=2000 {refused}"));
+        kcat.0.stdin.take().unwrap().write_all(b"intruder\n").ok();
+        assert!(!kcat.0.wait().unwrap().success(), "{refused}");
+    }
+    assert_eq!(shell.run(&format!("read greetings --certs {certs}")), "hello");
+    let (url, bearer) = (format!("https://{}/metrics", host.http.clone().unwrap()), token("--monitor"));
+    let words = ["-sf", "--cacert", &format!("{certs}/ca.pem"), "--oauth2-bearer", &bearer, &url];
+    let metrics = String::from_utf8(Command::new("curl").args(words).output().unwrap().stdout).unwrap();
+    for line in [
+        "anabranch_kafka_groups 1",
+        "anabranch_kafka_requests_total{call=\"SyncGroup\"}",
+        "kafka_group_rebalanced",
+    ] {
+        assert!(metrics.contains(line), "{line} is not in {metrics}");
+    }
 }

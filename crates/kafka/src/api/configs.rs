@@ -1,9 +1,8 @@
 //! A topic's configuration: DescribeConfigs and IncrementalAlterConfigs. Only its retention can be chosen.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Retention, StreamSettings};
+use anabranch_model::{Retention, Right, StreamSettings};
 use anabranch_records::MAX_BATCH_BYTES;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
@@ -17,8 +16,7 @@ use kafka_protocol::messages::{
     IncrementalAlterConfigsResponse,
 };
 
-use super::Answer;
-use crate::broker::Broker;
+use super::{Answer, Call};
 use crate::failure::{Failure, Outcome, error_fields};
 use crate::request::Close;
 
@@ -78,13 +76,13 @@ pub fn set(retention: &mut Retention, partitions: u32, name: &str, value: Option
 }
 
 pub async fn describe(
-    broker: Arc<Broker>,
+    call: Call,
     request: DescribeConfigsRequest,
 ) -> Result<Answer<DescribeConfigsResponse>, Close> {
-    let room = broker.memory.replies.take_unless_small(request.resources.len() * RESOURCE_BYTES).await;
+    let room = call.broker.memory.replies.take_unless_small(request.resources.len() * RESOURCE_BYTES).await;
     let mut results = Vec::new();
     for resource in request.resources {
-        let configs = describe_one(&broker, &resource).await.map_err(Failure::of_admin_call);
+        let configs = describe_one(&call, &resource).await.map_err(Failure::of_admin_call);
         let (code, message) = error_fields(&configs);
         let result = DescribeConfigsResult::default().with_error_code(code).with_error_message(message);
         let result =
@@ -96,13 +94,14 @@ pub async fn describe(
 
 /// A broker has none.
 async fn describe_one(
-    broker: &Broker,
+    Call { broker, caller, .. }: &Call,
     resource: &DescribeConfigsResource,
 ) -> Outcome<Vec<DescribeConfigsResourceResult>> {
     if resource.resource_type != TOPIC {
         return Ok(Vec::new());
     }
-    let topic = broker.topics.latest(&resource.resource_name).await?.description;
+    caller.require_sight(&resource.resource_name)?;
+    let topic = broker.topics.latest(&broker.client, &resource.resource_name).await?.description;
     let age_ms = topic.retention.age.map(|age| age.as_millis());
     let bytes = topic.retention.bytes.map(|bytes| u128::from(bytes / u64::from(topic.partitions())));
     let limits = [(RETENTION_MS, age_ms), (RETENTION_BYTES, bytes)].map(|(name, limit)| match limit {
@@ -121,12 +120,12 @@ async fn describe_one(
 }
 
 pub async fn alter(
-    broker: Arc<Broker>,
+    call: Call,
     request: IncrementalAlterConfigsRequest,
 ) -> Result<Answer<IncrementalAlterConfigsResponse>, Close> {
     let mut results = Vec::new();
     for resource in request.resources {
-        let altered = alter_one(&broker, &resource, request.validate_only).await;
+        let altered = alter_one(&call, &resource, request.validate_only).await;
         let (code, message) = error_fields(&altered.map_err(Failure::of_admin_call));
         let result =
             AlterConfigsResourceResponse::default().with_error_code(code).with_error_message(message);
@@ -137,11 +136,16 @@ pub async fn alter(
     Ok(Answer(IncrementalAlterConfigsResponse::default().with_responses(results), None))
 }
 
-async fn alter_one(broker: &Broker, resource: &AlterConfigsResource, validate_only: bool) -> Outcome<()> {
+async fn alter_one(
+    Call { broker, caller, .. }: &Call,
+    resource: &AlterConfigsResource,
+    validate_only: bool,
+) -> Outcome<()> {
     if resource.resource_type != TOPIC {
         return Err(Failure::new(Code::InvalidRequest, "only topics have settings here"));
     }
-    let topic = broker.topics.latest(&resource.resource_name).await?;
+    caller.require(Right::Admin, &resource.resource_name)?;
+    let topic = broker.topics.latest(&caller.client(broker).await?, &resource.resource_name).await?;
     let change = |mut settings: StreamSettings| {
         for config in &resource.configs {
             let value = match config.config_operation {

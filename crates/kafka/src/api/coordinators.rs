@@ -1,7 +1,5 @@
 //! FindCoordinator and InitProducerId.
 
-use std::sync::Arc;
-
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::find_coordinator_response::Coordinator;
 use kafka_protocol::messages::{
@@ -10,8 +8,7 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::StrBytes;
 
-use super::Answer;
-use crate::broker::Broker;
+use super::{Answer, Call};
 use crate::brokers::Node;
 use crate::failure::{Failure, error_fields};
 use crate::request::Close;
@@ -22,9 +19,8 @@ const GROUP: i8 = 0;
 const TRANSACTIONAL_ID: i8 = 1;
 
 pub async fn find(
-    broker: Arc<Broker>,
+    Call { broker, version, .. }: Call,
     request: FindCoordinatorRequest,
-    version: i16,
 ) -> Result<Answer<FindCoordinatorResponse>, Close> {
     let find = async |key: StrBytes| {
         let found = match request.key_type {
@@ -53,7 +49,7 @@ pub async fn find(
 
 /// An idempotent producer's id is random, so nothing is stored until it writes.
 pub async fn init_producer_id(
-    broker: Arc<Broker>,
+    Call { broker, .. }: Call,
     request: InitProducerIdRequest,
 ) -> Result<Answer<InitProducerIdResponse>, Close> {
     let response = match request.transactional_id {

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use anabranch_model::Right;
 use bytes::Bytes;
 use futures::future::{join_all, select_all};
 use futures::{StreamExt, stream};
@@ -14,7 +15,7 @@ use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, Partition
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use parking_lot::Mutex;
 
-use super::{Answer, wait_of};
+use super::{Answer, Call, wait_of};
 use crate::broker::Broker;
 use crate::failure::{Failure, Outcome, error_fields};
 use crate::partition::Followed;
@@ -31,7 +32,10 @@ struct Wanted {
     batches: Vec<Bytes>,
 }
 
-pub async fn fetch(broker: Arc<Broker>, request: FetchRequest) -> Result<Answer<FetchResponse>, Close> {
+pub async fn fetch(
+    Call { broker, caller, .. }: Call,
+    request: FetchRequest,
+) -> Result<Answer<FetchResponse>, Close> {
     // No session is ever begun, so a client that names one must start again without it.
     if request.session_id != 0 {
         return Ok(Answer(
@@ -43,7 +47,7 @@ pub async fn fetch(broker: Arc<Broker>, request: FetchRequest) -> Result<Answer<
     let deadline = env.now() + wait_of(request.max_wait_ms);
     let mut found = Vec::new();
     for asked in &request.topics {
-        let topic = broker.topics.recent(&asked.topic).await;
+        let topic = broker.topics.recent_for(&caller, Right::Read, &asked.topic).await;
         found.extend(asked.partitions.iter().map(|partition| find(&broker, topic.clone(), partition)));
     }
     let mut wanted = join_all(found).await;

@@ -11,7 +11,7 @@ use kafka_protocol::messages::list_offsets_response::{
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use tokio::sync::Semaphore;
 
-use super::Answer;
+use super::{Answer, Call};
 use crate::broker::Broker;
 use crate::failure::{Failure, Outcome, error_fields};
 use crate::request::Close;
@@ -23,12 +23,12 @@ const EARLIEST: i64 = -2;
 const NONE: i64 = -1;
 
 pub async fn list_offsets(
-    broker: Arc<Broker>,
+    Call { broker, caller, .. }: Call,
     request: ListOffsetsRequest,
 ) -> Result<Answer<ListOffsetsResponse>, Close> {
     let (broker, scans, mut topics) = (&*broker, &Semaphore::new(SCANS_AT_ONCE), Vec::new());
     for asked in request.topics {
-        let topic = broker.topics.fresh(&asked.name).await;
+        let topic = broker.topics.fresh_for(&caller, &asked.name).await;
         topics.push(async move {
             let partitions =
                 join_all(asked.partitions.iter().map(|it| answer(broker, topic.clone(), it, scans))).await;

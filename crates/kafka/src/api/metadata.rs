@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use anabranch_model::Right;
 use anabranch_records::Partition;
 use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError as Code;
@@ -11,8 +12,9 @@ use kafka_protocol::messages::metadata_response::{
 };
 use kafka_protocol::messages::{MetadataRequest, MetadataResponse, TopicName};
 
-use super::Answer;
 use super::topics::DEFAULT_PARTITIONS;
+use super::{Answer, Call};
+use crate::access::Caller;
 use crate::broker::Broker;
 use crate::brokers::{Brokers, Node};
 use crate::failure::Outcome;
@@ -24,9 +26,8 @@ use crate::tuning::LOOKUPS_AT_ONCE;
 const ENTRY_BYTES: usize = 256;
 
 pub async fn metadata(
-    broker: Arc<Broker>,
+    Call { broker, caller, version, .. }: Call,
     request: MetadataRequest,
-    version: i16,
 ) -> Result<Answer<MetadataResponse>, Close> {
     // In the first version, an empty list means all.
     let asked = request.topics.filter(|topics| version > 0 || !topics.is_empty());
@@ -35,10 +36,12 @@ pub async fn metadata(
         Some(topics) => topics.into_iter().filter_map(|topic| topic.name).collect(),
         None => {
             let topics = broker.client.streams().await?.into_iter().filter(|it| it.partitions.is_some());
+            let topics = topics.filter(|topic| caller.sees(topic.name.as_str()));
             topics.map(|topic| TopicName(topic.name.to_string().into())).collect()
         }
     };
-    let lookups = stream::iter(names).map(|name| find(&broker, name, may_create)).buffered(LOOKUPS_AT_ONCE);
+    let lookups =
+        stream::iter(names).map(|name| find(&broker, &caller, name, may_create)).buffered(LOOKUPS_AT_ONCE);
     let (topics, brokers): (Vec<_>, _) = tokio::join!(lookups.collect(), broker.brokers.fresh());
     let entries =
         topics.iter().map(|(_, it)| 1 + it.as_ref().map_or(0, |it| it.description.partitions() as usize));
@@ -56,10 +59,24 @@ pub async fn metadata(
     Ok(Answer(response, Some(room)))
 }
 
-async fn find(broker: &Broker, name: TopicName, may_create: bool) -> (TopicName, Outcome<Arc<Topic>>) {
-    let mut found = broker.topics.fresh(&name).await;
-    if may_create && found.as_ref().is_err_and(|failure| failure.code == Code::UnknownTopicOrPartition) {
-        found = match broker.topics.create(&name, DEFAULT_PARTITIONS, Default::default()).await {
+async fn find(
+    broker: &Broker,
+    caller: &Caller,
+    name: TopicName,
+    may_create: bool,
+) -> (TopicName, Outcome<Arc<Topic>>) {
+    let mut found = broker.topics.fresh_for(caller, &name).await;
+    if may_create
+        && caller.may(Right::Admin, &name)
+        && found.as_ref().is_err_and(|failure| failure.code == Code::UnknownTopicOrPartition)
+    {
+        let create = async {
+            broker
+                .topics
+                .create(&caller.client(broker).await?, &name, DEFAULT_PARTITIONS, Default::default())
+                .await
+        };
+        found = match create.await {
             Err(failure) if failure.code != Code::TopicAlreadyExists => Err(failure),
             _ => broker.topics.fresh(&name).await,
         };

@@ -3,11 +3,15 @@
 mod configs;
 mod coordinators;
 mod fetch;
+mod group_offsets;
+mod groups;
 mod list_offsets;
+mod members;
 mod metadata;
 mod produce;
 mod topics;
 
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,23 +20,40 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
-use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
+use kafka_protocol::messages::{
+    ApiKey, ApiVersionsResponse, SaslAuthenticateResponse, SaslHandshakeResponse,
+};
 use kafka_protocol::protocol::{Decodable, Encodable};
+use parking_lot::Mutex;
 
+use crate::access::Caller;
 use crate::broker::Broker;
 use crate::memory::Room;
-use crate::request::{Close, Frame, Header, Reply};
-use crate::tuning::LONGEST_WAIT;
+use crate::request::{Close, Frame, Header, Reply, RequestRoom};
+use crate::tuning::{LEAST_GROUPS_REPLY_ROOM_BYTES, LONGEST_WAIT, UNCOUNTED_BYTES};
 
 /// A client that needs any other call sees that it is missing, and tells its user so. Later versions of these name
 /// topics by id.
-const SERVED: [(ApiKey, RangeInclusive<i16>); 11] = [
+const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
     // The first three are refused, as in Kafka 4. But librdkafka compresses nothing unless they are listed.
     (ApiKey::Produce, 0..=11),
     (ApiKey::Fetch, 4..=12),
     (ApiKey::ListOffsets, 1..=6),
     (ApiKey::Metadata, 0..=9),
+    (ApiKey::OffsetCommit, 2..=9),
+    (ApiKey::OffsetFetch, 1..=9),
     (ApiKey::FindCoordinator, 0..=4),
+    (ApiKey::JoinGroup, 0..=9),
+    (ApiKey::Heartbeat, 0..=4),
+    (ApiKey::LeaveGroup, 0..=5),
+    (ApiKey::SyncGroup, 0..=5),
+    (ApiKey::DescribeGroups, 0..=6),
+    (ApiKey::ListGroups, 0..=5),
+    (ApiKey::DeleteGroups, 0..=2),
+    (ApiKey::OffsetDelete, 0..=0),
+    // The first is refused. But librdkafka sends no handshake unless it is listed.
+    (ApiKey::SaslHandshake, 0..=1),
+    (ApiKey::SaslAuthenticate, 0..=2),
     (ApiKey::ApiVersions, 0..=4),
     (ApiKey::CreateTopics, 2..=6),
     (ApiKey::DeleteTopics, 1..=5),
@@ -47,12 +68,56 @@ pub type Pending = BoxFuture<'static, Result<Option<Reply>, Close>>;
 /// What lasts as long as a connection.
 pub struct Session {
     pub broker: Arc<Broker>,
+    pub caller: Caller,
+    address: Option<IpAddr>,
     failed_batches: produce::FailedBatches,
 }
 
 impl Session {
-    pub fn new(broker: Arc<Broker>) -> Self {
-        Self { broker, failed_batches: Default::default() }
+    pub fn new(broker: Arc<Broker>, caller: Caller, address: Option<IpAddr>) -> Self {
+        Self { broker, caller, address, failed_batches: Default::default() }
+    }
+}
+
+/// What a request's handler needs beside the request.
+#[derive(Clone)]
+pub struct Call {
+    pub broker: Arc<Broker>,
+    pub caller: Caller,
+    pub version: i16,
+    client_id: Arc<str>,
+    address: Option<IpAddr>,
+    room: Arc<Mutex<Option<RequestRoom>>>,
+}
+
+impl Call {
+    /// For a request that may wait for minutes, once nothing keeps its bytes.
+    fn release_room(&self) {
+        self.room.lock().take();
+    }
+}
+
+/// The room for a reply whose size is only known part by part.
+#[derive(Default)]
+struct Budget {
+    bytes: usize,
+    room: Option<Room>,
+}
+
+impl Budget {
+    /// It waits for room only once, since two replies that both waited for more could wait for each other.
+    async fn add(&mut self, broker: &Broker, bytes: usize) -> Result<(), Close> {
+        let (pool, total) = (&broker.memory.replies, self.bytes + bytes);
+        self.bytes = total;
+        match &mut self.room {
+            None if total <= UNCOUNTED_BYTES => {}
+            None => self.room = Some(pool.take(total.max(LEAST_GROUPS_REPLY_ROOM_BYTES)).await),
+            Some(_) if total <= LEAST_GROUPS_REPLY_ROOM_BYTES => {}
+            Some(room) => {
+                pool.try_to_grow(room, total).then_some(()).ok_or("there is no room for its reply")?
+            }
+        }
+        Ok(())
     }
 }
 
@@ -62,52 +127,76 @@ struct Answer<R>(R, Option<Room>);
 /// A Produce request's batches are on their way when this returns. Any other request has not yet begun.
 pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> Result<Pending, Close> {
     let header @ Header { key, version, .. } = frame.header()?;
-    let is_served = SERVED.iter().any(|(served, versions)| *served == key && versions.contains(&version));
-    let broker = &session.broker;
     match key {
-        ApiKey::ApiVersions => Ok(std::future::ready(versions(header, is_served).map(Some)).boxed()),
-        _ if !is_served => Err(format!("{key:?} is not served in version {version}").into()),
+        ApiKey::ApiVersions => Ok(std::future::ready(versions(header).map(Some)).boxed()),
+        _ if !is_served(header) => Err(format!("{key:?} is not served in version {version}").into()),
         ApiKey::Produce => produce::take(session, frame, fills_window).await,
-        ApiKey::Fetch => later(broker, frame, fetch::fetch).await,
-        ApiKey::ListOffsets => later(broker, frame, list_offsets::list_offsets).await,
-        ApiKey::Metadata => {
-            later(broker, frame, move |broker, it| metadata::metadata(broker, it, version)).await
+        ApiKey::Fetch => call(session, frame, fetch::fetch).await,
+        ApiKey::ListOffsets => call(session, frame, list_offsets::list_offsets).await,
+        ApiKey::Metadata => call(session, frame, metadata::metadata).await,
+        ApiKey::FindCoordinator => call(session, frame, coordinators::find).await,
+        ApiKey::InitProducerId => call(session, frame, coordinators::init_producer_id).await,
+        ApiKey::CreateTopics => call(session, frame, topics::create).await,
+        ApiKey::DeleteTopics => call(session, frame, topics::delete).await,
+        ApiKey::DescribeConfigs => call(session, frame, configs::describe).await,
+        ApiKey::IncrementalAlterConfigs => call(session, frame, configs::alter).await,
+        ApiKey::JoinGroup => call(session, frame, members::join).await,
+        ApiKey::SyncGroup => call(session, frame, members::sync).await,
+        ApiKey::Heartbeat => call(session, frame, members::heartbeat).await,
+        ApiKey::LeaveGroup => call(session, frame, members::leave).await,
+        ApiKey::OffsetCommit => call(session, frame, group_offsets::commit).await,
+        ApiKey::OffsetFetch => call(session, frame, group_offsets::fetch).await,
+        ApiKey::OffsetDelete => call(session, frame, group_offsets::delete).await,
+        ApiKey::ListGroups => call(session, frame, groups::list).await,
+        ApiKey::DescribeGroups => call(session, frame, groups::describe).await,
+        ApiKey::DeleteGroups => call(session, frame, groups::delete).await,
+        // The client has no need of SASL, or has been through it.
+        ApiKey::SaslHandshake => {
+            refuse(header, SaslHandshakeResponse::default().with_error_code(Code::IllegalSaslState.code()))
         }
-        ApiKey::FindCoordinator => {
-            later(broker, frame, move |broker, it| coordinators::find(broker, it, version)).await
+        ApiKey::SaslAuthenticate => {
+            refuse(header, SaslAuthenticateResponse::default().with_error_code(Code::IllegalSaslState.code()))
         }
-        ApiKey::InitProducerId => later(broker, frame, coordinators::init_producer_id).await,
-        ApiKey::CreateTopics => later(broker, frame, topics::create).await,
-        ApiKey::DeleteTopics => later(broker, frame, topics::delete).await,
-        ApiKey::DescribeConfigs => later(broker, frame, configs::describe).await,
-        ApiKey::IncrementalAlterConfigs => later(broker, frame, configs::alter).await,
         _ => unreachable!("every call that is served has its arm"),
     }
 }
 
-async fn later<Request: Decodable + Send + 'static, Response: Encodable, Work>(
-    broker: &Arc<Broker>,
+fn refuse(header: Header, response: impl Encodable) -> Result<Pending, Close> {
+    Ok(std::future::ready(header.reply(&response, None).map(Some)).boxed())
+}
+
+async fn call<Request: Decodable + Send + 'static, Response: Encodable, Work>(
+    session: &Session,
     frame: Frame,
-    handle: impl FnOnce(Arc<Broker>, Request) -> Work + Send + 'static,
+    handle: impl FnOnce(Call, Request) -> Work + Send + 'static,
 ) -> Result<Pending, Close>
 where
     Work: Future<Output = Result<Answer<Response>, Close>> + Send,
 {
-    let (header, broker) = (frame.header()?, broker.clone());
+    let (header, client_id) = (frame.header()?, frame.client_id().into());
+    let (broker, caller, address) = (session.broker.clone(), session.caller.clone(), session.address);
     let (request, request_room) = frame.decode(&broker.memory).await?;
+    let request_room = Arc::new(Mutex::new(Some(request_room)));
+    let call =
+        Call { broker, caller, version: header.version, client_id, address, room: request_room.clone() };
     Ok(Box::pin(async move {
-        let Answer(response, room) = handle(broker, request).await?;
-        header.reply(&response, room).map(|reply| Some(reply.within(request_room)))
+        let Answer(response, room) = handle(call, request).await?;
+        let reply = header.reply(&response, room)?;
+        Ok(Some(request_room.lock().take().into_iter().fold(reply, Reply::within)))
     }))
 }
 
-fn versions(header: Header, is_served: bool) -> Result<Reply, Close> {
-    let list = |(key, versions): (ApiKey, RangeInclusive<i16>)| {
-        let listed = ApiVersion::default().with_api_key(key as i16);
+fn is_served(Header { key, version, .. }: Header) -> bool {
+    SERVED.iter().any(|(served, versions)| *served == key && versions.contains(&version))
+}
+
+pub fn versions(header: Header) -> Result<Reply, Close> {
+    let list = |(key, versions): &(ApiKey, RangeInclusive<i16>)| {
+        let listed = ApiVersion::default().with_api_key(*key as i16);
         listed.with_min_version(*versions.start()).with_max_version(*versions.end())
     };
-    let response = ApiVersionsResponse::default().with_api_keys(SERVED.map(list).into());
-    match is_served {
+    let response = ApiVersionsResponse::default().with_api_keys(SERVED.iter().map(list).collect());
+    match is_served(header) {
         true => header.reply(&response, None),
         false => header.as_oldest().reply(&response.with_error_code(Code::UnsupportedVersion.code()), None),
     }

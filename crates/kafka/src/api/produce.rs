@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_model::Checksum;
+use anabranch_model::{Checksum, Right};
 use anabranch_records::{Batch, Partition};
 use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
@@ -45,7 +45,7 @@ pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> R
     let mut topics = Vec::new();
     for data in topic_data {
         let topic = match acks {
-            -1..=1 => broker.topics.recent(&data.name).await,
+            -1..=1 => broker.topics.recent_for(&session.caller, Right::Write, &data.name).await,
             _ => Err(Failure::new(Code::InvalidRequiredAcks, "acks must be 0, 1 or all")),
         };
         let mut parts = Vec::new();

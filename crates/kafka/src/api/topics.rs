@@ -1,8 +1,6 @@
 //! CreateTopics and DeleteTopics.
 
-use std::sync::Arc;
-
-use anabranch_model::{Error, Retention};
+use anabranch_model::{Error, Retention, Right};
 use anabranch_records::MAX_PARTITIONS;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
@@ -12,8 +10,7 @@ use kafka_protocol::messages::{
     CreateTopicsRequest, CreateTopicsResponse, DeleteTopicsRequest, DeleteTopicsResponse,
 };
 
-use super::{Answer, configs};
-use crate::broker::Broker;
+use super::{Answer, Call, configs};
 use crate::failure::{Failure, Outcome, error_fields};
 use crate::request::Close;
 use crate::topics::parse_name;
@@ -22,14 +19,10 @@ use crate::tuning::REFRESH_PATIENCE;
 /// As in Kafka.
 pub const DEFAULT_PARTITIONS: u32 = 1;
 
-pub async fn create(
-    broker: Arc<Broker>,
-    request: CreateTopicsRequest,
-) -> Result<Answer<CreateTopicsResponse>, Close> {
+pub async fn create(call: Call, request: CreateTopicsRequest) -> Result<Answer<CreateTopicsResponse>, Close> {
     let mut results = Vec::new();
     for topic in request.topics {
-        let created =
-            create_one(&broker, &topic, request.validate_only).await.map_err(Failure::of_admin_call);
+        let created = create_one(&call, &topic, request.validate_only).await.map_err(Failure::of_admin_call);
         let (code, message) = error_fields(&created);
         let result = CreatableTopicResult::default().with_name(topic.name).with_error_code(code);
         results.push(match created {
@@ -43,8 +36,13 @@ pub async fn create(
 }
 
 /// Any replication factor is taken, since the store keeps its own copies. Gives the number of partitions.
-async fn create_one(broker: &Broker, topic: &CreatableTopic, validate_only: bool) -> Outcome<u32> {
+async fn create_one(
+    Call { broker, caller, .. }: &Call,
+    topic: &CreatableTopic,
+    validate_only: bool,
+) -> Outcome<u32> {
     let name = parse_name(&topic.name)?;
+    caller.require(Right::Admin, &topic.name)?;
     if !topic.assignments.is_empty() {
         return Err(Failure::new(Code::InvalidReplicaAssignment, "partitions are placed by the store"));
     }
@@ -63,7 +61,9 @@ async fn create_one(broker: &Broker, topic: &CreatableTopic, validate_only: bool
         configs::set(&mut retention, partitions, &config.name, config.value.as_deref())?;
     }
     match validate_only {
-        false => broker.topics.create(&topic.name, partitions, retention).await?,
+        false => {
+            broker.topics.create(&caller.client(broker).await?, &topic.name, partitions, retention).await?
+        }
         true => match broker.client.stream(&topic.name).await {
             Ok(_) => Err(Error::StreamExists(name))?,
             Err(Error::UnknownStream(_)) => {}
@@ -73,21 +73,19 @@ async fn create_one(broker: &Broker, topic: &CreatableTopic, validate_only: bool
     Ok(partitions)
 }
 
-pub async fn delete(
-    broker: Arc<Broker>,
-    request: DeleteTopicsRequest,
-) -> Result<Answer<DeleteTopicsResponse>, Close> {
+pub async fn delete(call: Call, request: DeleteTopicsRequest) -> Result<Answer<DeleteTopicsResponse>, Close> {
     let mut results = Vec::new();
     for name in request.topic_names {
-        let (code, message) = error_fields(&delete_one(&broker, &name).await.map_err(Failure::of_admin_call));
+        let (code, message) = error_fields(&delete_one(&call, &name).await.map_err(Failure::of_admin_call));
         let result = DeletableTopicResult::default().with_name(Some(name));
         results.push(result.with_error_code(code).with_error_message(message));
     }
     Ok(Answer(DeleteTopicsResponse::default().with_responses(results), None))
 }
 
-async fn delete_one(broker: &Broker, name: &str) -> Outcome<()> {
-    let topic = broker.topics.latest(name).await?;
+async fn delete_one(Call { broker, caller, .. }: &Call, name: &str) -> Outcome<()> {
+    caller.require(Right::Admin, name)?;
+    let topic = broker.topics.latest(&caller.client(broker).await?, name).await?;
     topic.stream.delete().await?;
     broker.topics.forget(topic.stream.name());
     // They would only take a little room.

@@ -13,7 +13,7 @@
 use std::convert::Infallible;
 
 use anabranch_client::{Chain, ReadOptions, Reader, StoredEvent, Stream};
-use anabranch_model::{Error, Result, Segment, StreamMap};
+use anabranch_model::{Error, Place, Result, Segment, StreamMap};
 use anabranch_platform::Env;
 
 use super::shard::{Charge, Shard};
@@ -88,10 +88,15 @@ impl Log<'_> {
 
     async fn confirm(&mut self) -> Result<()> {
         let end = unless_stalled(self.env, self.chain.end_in(self.segment)).await?;
-        let is_current = end.link == self.link && !end.is_sealed;
-        is_current
-            .then_some(())
-            .ok_or_else(|| Error::Interrupted("the log has been scaled or taken over".into()))
+        if end.link != self.link || end.is_sealed {
+            return Err(Error::Interrupted("the log has been scaled or taken over".into()));
+        }
+        // A reader cannot tell that nothing is on its way, except by coming to a later event of its own.
+        let has_read_all = |it: &Place| it.segment.id == self.segment.id && it.offset >= end.length;
+        match self.reader.position().places.iter().all(has_read_all) {
+            true => Ok(()),
+            false => self.append(&[&Change::claim()]).await,
+        }
     }
 
     async fn follow_until_written(&mut self) -> Result<()> {

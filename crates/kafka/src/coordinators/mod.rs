@@ -28,14 +28,16 @@ use crate::broker::Broker;
 use crate::brokers::{Brokers, Node};
 use crate::cached::Cached;
 use crate::failure::{Failure, Outcome};
-use crate::own_streams;
 use crate::tuning::{COORDINATOR_SEGMENTS, COORDINATOR_TOMBSTONES_KEPT_FOR, LOAD_PATIENCE};
+use crate::{groups, own_streams};
 
 /// Stored entries depend on it, so it can never change.
 const SHARDS: u32 = 32;
 
 /// What a coordinator does unasked. It begins once the shard is loaded, and ends with the tenure.
-async fn duties(_broker: Arc<Broker>, _shard: Arc<Shard>) {}
+async fn duties(broker: Arc<Broker>, shard: Arc<Shard>) {
+    tokio::join!(groups::attend(&broker, &shard));
+}
 
 pub struct Coordinators {
     broker: Weak<Broker>,
@@ -99,6 +101,11 @@ impl Coordinators {
         futures::future::try_join_all(own.map(|shard| self.loaded(shard))).await
     }
 
+    /// Those of which it has a tenure now.
+    pub fn held(&self) -> Vec<Arc<Shard>> {
+        self.tenures.lock().values().map(|it| it.shard.clone()).filter(|shard| !shard.has_ended()).collect()
+    }
+
     /// For a transaction that commits [changes](Change::to_event) with its records.
     pub async fn stream(&self) -> Outcome<Stream> {
         Ok(self.view(false).await?.0.stream.clone())
@@ -131,7 +138,7 @@ impl Coordinators {
 
     fn begin(&self, number: Partition) -> Tenure {
         let broker = self.broker();
-        let shard = Arc::new(Shard::new(number, broker.settings.memory_bytes, &self.held_bytes));
+        let shard = Arc::new(Shard::new(&broker.env, number, broker.settings.memory_bytes, &self.held_bytes));
         let (env, own) = (broker.env.clone(), shard.clone());
         let serve = async move {
             let follow = async {

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use anabranch_model::{Event, Result};
+use anabranch_platform::Env;
 use anabranch_records::Partition;
 use kafka_protocol::ResponseError as Code;
 use parking_lot::{Mutex, RwLock};
@@ -32,6 +33,7 @@ enum Phase {
 }
 
 pub struct Shard {
+    pub env: Env,
     pub(super) number: Partition,
     phase: watch::Sender<Phase>,
     tables: RwLock<Tables>,
@@ -96,14 +98,37 @@ impl Turn {
     pub fn write(&self, changes: Vec<Change>) -> impl Future<Output = Outcome<()>> + use<> {
         self.shard.enqueue(changes, Some(self.guard.clone()))
     }
+
+    /// For any number of changes. If it fails, the first few may have been stored.
+    pub async fn write_in_parts(&self, changes: Vec<Change>) -> Outcome<()> {
+        let largest = changes.iter().map(Change::bytes).max().unwrap_or(1);
+        let parts = changes.chunks(MAX_SHARD_APPEND_BYTES.div_ceil(largest));
+        futures::future::try_join_all(parts.map(|part| self.write(part.to_vec()))).await.map(drop)
+    }
 }
 
 impl Shard {
-    pub(super) fn new(number: Partition, memory_bytes: usize, held_bytes: &Arc<AtomicUsize>) -> Self {
+    pub(super) fn new(
+        env: &Env,
+        number: Partition,
+        memory_bytes: usize,
+        held_bytes: &Arc<AtomicUsize>,
+    ) -> Self {
         let (tables, queue, has_writes, locks, volatile) = Default::default();
         let held = Arc::new(Held { own: AtomicUsize::new(0), by_all_shards: held_bytes.clone() });
         let phase = watch::Sender::new(Phase::Loading);
-        Self { number, phase, tables, queue, has_writes, locks, volatile, memory_bytes, held }
+        Self {
+            env: env.clone(),
+            number,
+            phase,
+            tables,
+            queue,
+            has_writes,
+            locks,
+            volatile,
+            memory_bytes,
+            held,
+        }
     }
 
     /// As of the last write that has been applied. They may be out of date, unless [`Shard::confirm`] has just returned.
@@ -117,7 +142,8 @@ impl Shard {
         self.enqueue(changes, None)
     }
 
-    /// Returns once the tables have all that any coordinator had acknowledged when this was called, and all earlier writes.
+    /// Returns once the tables have all that any coordinator had acknowledged or any transaction had merged when this
+    /// was called, and all earlier writes.
     pub fn confirm(&self) -> impl Future<Output = Outcome<()>> + use<> {
         self.enqueue(Vec::new(), None)
     }
@@ -157,14 +183,18 @@ impl Shard {
                 "the coordinator is behind with its log",
             ));
         }
-        let fits = |held: &AtomicUsize, share: usize| {
-            held.load(Relaxed) + bytes <= (self.memory_bytes / share).max(LEAST_SHARD_BYTES)
-        };
-        let has_room = bytes == 0
-            || fits(&self.held.own, SHARD_MEMORY_SHARE)
-                && fits(&self.held.by_all_shards, COORDINATORS_MEMORY_SHARE);
+        let has_room = bytes == 0 || self.percent_full(bytes) < 100;
         let full = "the coordinator is full; delete groups, or give the hosts more memory";
         has_room.then_some(()).ok_or_else(|| Failure::new(Code::PolicyViolation, full))
+    }
+
+    /// If it had so many bytes more.
+    pub fn percent_full(&self, bytes: usize) -> usize {
+        let percent = |held: &AtomicUsize, share: usize| {
+            100 * (held.load(Relaxed) + bytes) / (self.memory_bytes / share).max(LEAST_SHARD_BYTES)
+        };
+        percent(&self.held.own, SHARD_MEMORY_SHARE)
+            .max(percent(&self.held.by_all_shards, COORDINATORS_MEMORY_SHARE))
     }
 
     pub fn has_ended(&self) -> bool {

@@ -11,7 +11,8 @@ use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{
-    FetchRequest, ListOffsetsRequest, ProduceRequest, RequestHeader, ResponseHeader, TopicName,
+    FetchRequest, ListOffsetsRequest, ProduceRequest, RequestHeader, ResponseHeader, SaslAuthenticateRequest,
+    SaslHandshakeRequest, TopicName,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use kafka_protocol::records::{
@@ -102,6 +103,22 @@ impl Connection {
     pub async fn call<R: Request>(&mut self, request: &R, version: i16) -> io::Result<R::Response> {
         self.send(request, version).await?;
         self.receive::<R>(version).await
+    }
+
+    pub async fn authenticate(
+        &mut self,
+        mechanism: &'static str,
+        message: String,
+    ) -> io::Result<Result<(), ResponseError>> {
+        let mut code =
+            self.call(&SaslHandshakeRequest::default().with_mechanism(mechanism.into()), 1).await?.error_code;
+        if code == 0 {
+            code = self
+                .call(&SaslAuthenticateRequest::default().with_auth_bytes(message.into()), 2)
+                .await?
+                .error_code;
+        }
+        Ok(super::answer(code))
     }
 
     pub async fn send_batch(&mut self, topic: &str, partition: i32, batch: Bytes) -> io::Result<()> {

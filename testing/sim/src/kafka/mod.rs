@@ -1,18 +1,23 @@
 //! Kafka's listeners in a simulated cluster, and a small client for them.
 
 mod connection;
+mod member;
 mod producer;
 
 use std::time::Duration;
 
-use anabranch_kafka::Settings;
-use anabranch_model::Address;
-use anabranch_platform::Env;
+use anabranch_kafka::{Security, Settings, Tls};
+use anabranch_model::{Address, Secret};
+use anabranch_platform::{Env, Socket};
+use anabranch_registry::Registry;
+use futures::future::BoxFuture;
 
 pub use self::connection::{
     Connection, Fetched, Sequence, batch, fetch_request, produce_request, topic_name,
 };
+pub use self::member::{Answer, Member, answer};
 pub use self::producer::{Cluster, produce};
+use crate::Credential;
 
 /// Where the listener of the host at this address is.
 pub fn address_beside(host: &Address) -> Address {
@@ -24,8 +29,22 @@ pub fn settings(host: &Address, memory_bytes: usize) -> Settings {
     Settings { memory_bytes, upkeep_interval: Duration::from_secs(1), ..defaults }
 }
 
-pub async fn serve(env: Env, address: Address, settings: Settings) {
+/// See [`Credential`]. Kafka's clients send nothing in place of a handshake.
+struct NoTls;
+
+impl Tls for NoTls {
+    fn accept(&self, socket: Socket) -> BoxFuture<'_, std::io::Result<Socket>> {
+        Box::pin(std::future::ready(Ok(socket)))
+    }
+
+    fn as_bearer(&self, env: &Env, token: Secret) -> Env {
+        env.with_tls(Some(Credential::bearer(&token)))
+    }
+}
+
+pub async fn serve(env: Env, registry: Registry, address: Address, settings: Settings) {
+    let security = env.is_secure().then(|| Security::new(&env, &registry, NoTls));
     let listener = env.listen(&address).await.expect("the port is free");
-    let Err(error) = anabranch_kafka::run(env, listener, settings).await;
+    let Err(error) = anabranch_kafka::run(env, listener, settings, security).await;
     panic!("a Kafka listener stopped: {error}");
 }

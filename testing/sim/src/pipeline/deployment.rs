@@ -119,7 +119,9 @@ impl Deployment {
             let (world, restarts, name) = (world.clone(), restarts.clone(), node.name.clone());
             // A storm loses the mount only once, so a host that starts after its return has no excuse.
             let has_returned = world.count(VANISHED_MOUNT) > 0 && !backend.is_swapped();
-            let kafka = kafka.clone().map(|it| crate::kafka::serve(env.clone(), it.advertised.clone(), it));
+            let kafka = kafka
+                .clone()
+                .map(|it| crate::kafka::serve(env.clone(), registry.clone(), it.advertised.clone(), it));
             async move {
                 let _kafka = kafka.map(|serve| env.spawn(serve));
                 let listener = listen(&env, &node.address).await;

@@ -13,18 +13,22 @@ use kafka_protocol::protocol::Request;
 
 use super::site::{Site, TOPIC, numbered};
 
-async fn versions<R: Request>(connection: &mut Connection) -> impl Iterator<Item = i16> + use<R> {
+pub async fn versions<R: Request>(connection: &mut Connection) -> impl Iterator<Item = i16> + use<R> {
     let listed = connection.call(&ApiVersionsRequest::default(), 0).await.unwrap().api_keys;
     let listed = listed.into_iter().find(|it| it.api_key == R::KEY).unwrap();
     listed.min_version.max(R::VERSIONS.min)..=listed.max_version
 }
 
-fn metadata(name: &str) -> MetadataRequest {
+pub fn metadata(name: &str) -> MetadataRequest {
     MetadataRequest::default()
         .with_topics(Some(vec![MetadataRequestTopic::default().with_name(Some(topic_name(name)))]))
 }
 
-fn creation(name: &str, partitions: i32, configs: &[(&'static str, &'static str)]) -> CreateTopicsRequest {
+pub fn creation(
+    name: &str,
+    partitions: i32,
+    configs: &[(&'static str, &'static str)],
+) -> CreateTopicsRequest {
     let config = |&(name, value): &(&'static str, &'static str)| {
         CreatableTopicConfig::default().with_name(name.into()).with_value(Some(value.into()))
     };
@@ -210,6 +214,6 @@ fn a_client_that_is_too_new_is_told_the_versions_and_any_other_call_ends_the_con
         connection.send_frame(8, &[0, 18, 0, 99, 0, 0, 0, 0]).await.unwrap();
         let response = connection.receive::<ApiVersionsRequest>(0).await.unwrap();
         assert!(error(response.error_code) == Some(UnsupportedVersion) && !response.api_keys.is_empty());
-        assert!(connection.call(&JoinGroupRequest::default(), 5).await.is_err());
+        assert!(connection.call(&ShareFetchRequest::default(), 1).await.is_err());
     });
 }

@@ -108,13 +108,13 @@ fn connections_past_the_limit_are_closed_until_others_go() {
 }
 
 #[test]
-fn a_secure_cluster_has_no_listener() {
+fn a_secure_cluster_has_no_listener_that_cannot_check_tokens() {
     World::run(1, |world| async move {
         world.set_tls(Credential::node());
         let (env, address) = (world.env(), world.node("host").address(9092));
         let listener = world.node("host").env().listen(&address).await.unwrap();
         let Err(refusal) =
-            anabranch_kafka::run(env, listener, kafka::settings(&address, LITTLE_MEMORY)).await;
-        assert!(refusal.to_string().contains("cannot check tokens"));
+            anabranch_kafka::run(env, listener, kafka::settings(&address, LITTLE_MEMORY), None).await;
+        assert!(refusal.to_string().contains("checks tokens"));
     });
 }

@@ -68,7 +68,7 @@ impl Site {
         let address = self.rig.world.node(name).address(9092);
         let settings = Settings { advertised: advertised.clone(), ..kafka::settings(&host, LITTLE_MEMORY) };
         let own = address.clone();
-        let serve = move |env, _| kafka::serve(env, own.clone(), settings.clone());
+        let serve = move |env, registry| kafka::serve(env, registry, own.clone(), settings.clone());
         (self.rig.deployment.cluster.add(name, serve), address)
     }
 

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anabranch_client::ScalePlan;
+use anabranch_client::{ScalePlan, Stream};
 use anabranch_sim::kafka::{batch, fetch_request, produce};
 use anabranch_world::World;
 use bytes::Bytes;
@@ -88,7 +88,7 @@ async fn run_consumer(site: &Site, told: &Told, partition: i32, mut rng: Rng) {
     }
 }
 
-async fn strike(site: &Site, mut rng: Rng) {
+pub async fn strike(site: &Site, mut rng: Rng) {
     let (world, deployment) = (&site.rig.world, &site.rig.deployment);
     for _ in 0..12 {
         let (hosts, span) = (deployment.hosts(), Duration::from_millis(rng.u64(..5000)));
@@ -111,15 +111,14 @@ async fn strike(site: &Site, mut rng: Rng) {
     }
 }
 
-async fn keep_scaling(site: &Site, mut rng: Rng) {
+pub async fn keep_scaling(site: &Site, stream: &Stream, mut rng: Rng) {
     loop {
         site.rig.world.sleep(Duration::from_millis(rng.u64(..4000))).await;
-        site.topic.scale(ScalePlan::To(rng.u32(1..10))).await.ok();
+        stream.scale(ScalePlan::To(rng.u32(1..10))).await.ok();
     }
 }
 
 fn storm(seed: u64) {
-    println!("seed {seed}");
     World::run(seed, |world| async move {
         world.set_time_limit(900 * SECOND);
         let mut tuning = tiering_soon();
@@ -132,7 +131,7 @@ fn storm(seed: u64) {
         tokio::select! {
             biased;
             _ = async { tokio::join!(join_all(producers), strike(site, world.rng_for("faults"))) } => {}
-            _ = async { tokio::join!(consumers, keep_scaling(site, world.rng_for("scales"))) } => unreachable!(),
+            _ = async { tokio::join!(consumers, keep_scaling(site, &site.topic, world.rng_for("scales"))) } => unreachable!(),
         }
         let (_twin, newcomer) = site.add_twin("newcomer", &site.cluster.seeds[0]);
         for partition in 0..PARTITIONS {
@@ -145,9 +144,16 @@ fn storm(seed: u64) {
 }
 
 /// `SEEDS=from..to` tries others.
-#[test]
-fn no_acknowledged_offset_changes_repeats_or_goes_back_in_a_storm() {
+pub fn for_each_seed(run: impl Fn(u64)) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..8".into());
     let (from, to) = seeds.split_once("..").expect("SEEDS is from..to");
-    (from.parse().unwrap()..to.parse().unwrap()).for_each(storm);
+    for seed in from.parse().unwrap()..to.parse().unwrap() {
+        println!("seed {seed}");
+        run(seed);
+    }
+}
+
+#[test]
+fn no_acknowledged_offset_changes_repeats_or_goes_back_in_a_storm() {
+    for_each_seed(storm);
 }

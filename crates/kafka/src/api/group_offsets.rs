@@ -1,0 +1,303 @@
+//! A group's offsets: OffsetCommit, OffsetFetch and OffsetDelete.
+//!
+//! A commit is answered once it is in the coordinators' log. A fetch is answered only by a coordinator that has just
+//! confirmed that it still is one, so it never gives an old offset, or says that there is none.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anabranch_model::{Right, StreamId};
+use bytes::{Buf, Bytes};
+use futures::{FutureExt, StreamExt, stream};
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::offset_commit_response::{
+    OffsetCommitResponsePartition, OffsetCommitResponseTopic,
+};
+use kafka_protocol::messages::offset_delete_response::{
+    OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
+};
+use kafka_protocol::messages::offset_fetch_response::{
+    OffsetFetchResponseGroup, OffsetFetchResponsePartition, OffsetFetchResponsePartitions,
+    OffsetFetchResponseTopic, OffsetFetchResponseTopics,
+};
+use kafka_protocol::messages::{
+    OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse, OffsetFetchRequest,
+    OffsetFetchResponse, TopicName,
+};
+
+use super::{Answer, Budget, Call};
+use crate::coordinators::Change;
+use crate::failure::{Failure, Outcome, error_fields};
+use crate::groups::{self, Committed, Group, Identity, hooks};
+use crate::request::Close;
+use crate::topics::Topic;
+use crate::tuning::*;
+
+/// From these versions on, OffsetFetch has an error for the whole group, and names several groups.
+const HAS_GROUP_ERROR: i16 = 2;
+const BATCHED: i16 = 8;
+
+/// Partitions, by topic.
+type Asked = Vec<(TopicName, Vec<i32>)>;
+type Found = Vec<(TopicName, Vec<(i32, Outcome<Option<Committed>>)>)>;
+
+pub async fn commit(call: Call, request: OffsetCommitRequest) -> Result<Answer<OffsetCommitResponse>, Close> {
+    let (name, at) = (request.group_id.to_string(), call.broker.env.wall_clock());
+    let topics = look_up(&call, request.topics.iter().map(|topic| topic.name.clone()).collect(), true).await;
+    let (mut rows, mut outcomes) = (BTreeMap::new(), Vec::new());
+    for (asked, topic) in request.topics.iter().zip(topics) {
+        for it in &asked.partitions {
+            let metadata = it.committed_metadata.as_deref().unwrap_or_default();
+            outcomes.push(topic.clone().and_then(|topic| {
+                topic.partition(it.partition_index)?;
+                if metadata.len() > MAX_OFFSET_METADATA_BYTES {
+                    return Err(Failure::new(Code::OffsetMetadataTooLarge, "its metadata is too long"));
+                }
+                let row = Committed {
+                    topic: topic.stream.id(),
+                    offset: it.committed_offset,
+                    metadata: metadata.into(),
+                    at,
+                };
+                rows.insert((asked.name.as_str(), it.partition_index), row);
+                Ok(())
+            }));
+        }
+    }
+    let store = async {
+        let shard = groups::shard_of(&call.broker, &name).await?;
+        let turn = shard.lock(&name).await;
+        groups::require_access(&shard, &name, &call.caller)?;
+        let identity = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
+        let (generation, now) = (request.generation_id_or_member_epoch, call.broker.env.now());
+        let admitted = groups::inspect(&shard, &name, |group| group.admit_commit(&identity, generation, now));
+        if admitted.is_err() || rows.is_empty() {
+            drop(turn);
+            return groups::vouch(&shard, admitted).await;
+        }
+        let (mut changes, mut bytes, mut growth) = (Vec::new(), 0, 0);
+        for ((topic, partition), row) in &rows {
+            let key = (name.clone(), (*topic).to_owned(), *partition);
+            let change = Change::put(&key, row);
+            bytes += change.bytes();
+            growth += shard
+                .tables()
+                .offsets
+                .get(&key)
+                .map_or(change.bytes(), |old| row.metadata.len().saturating_sub(old.metadata.len()));
+            changes.push(change);
+        }
+        if bytes > MAX_SHARD_APPEND_BYTES {
+            return Err(Failure::new(Code::InvalidCommitOffsetSize, "it commits too much at once"));
+        }
+        shard.require_room(growth)?;
+        // Only a commit that makes the group keeps the others waiting.
+        let written = match groups::first_row(&shard, &name, &call.caller) {
+            Some(row) => turn.write([vec![row], changes].concat()).left_future(),
+            None => shard.write(changes).right_future(),
+        };
+        drop(turn);
+        written.await
+    };
+    let (stored, mut outcomes) = (store.await, outcomes.into_iter());
+    let mut answer = |index| {
+        let outcome = stored.clone().and(outcomes.next().expect("each partition has one"));
+        OffsetCommitResponsePartition::default()
+            .with_partition_index(index)
+            .with_error_code(error_fields(&outcome).0)
+    };
+    let topics = request.topics.iter().map(|topic| {
+        let partitions = topic.partitions.iter().map(|it| answer(it.partition_index)).collect();
+        OffsetCommitResponseTopic::default().with_name(topic.name.clone()).with_partitions(partitions)
+    });
+    Ok(Answer(OffsetCommitResponse::default().with_topics(topics.collect()), None))
+}
+
+/// A topic that cannot be looked up at present is a reason to ask the coordinator again.
+async fn look_up(call: &Call, names: Vec<TopicName>, must_read: bool) -> Vec<Outcome<Arc<Topic>>> {
+    let find = |name: TopicName| async move {
+        if must_read { call.caller.require(Right::Read, &name) } else { call.caller.require_sight(&name) }?;
+        call.broker.topics.fresh(&name).await
+    };
+    let recode = |failure: Failure| match failure.code {
+        Code::NotLeaderOrFollower => failure.with_code(Code::CoordinatorLoadInProgress),
+        Code::InvalidTopicException => failure.with_code(Code::UnknownTopicOrPartition),
+        _ => failure,
+    };
+    stream::iter(names).map(find).buffered(LOOKUPS_AT_ONCE).map(|it| it.map_err(recode)).collect().await
+}
+
+pub async fn fetch(call: Call, request: OffsetFetchRequest) -> Result<Answer<OffsetFetchResponse>, Close> {
+    // The two forms have the same fields, in different types.
+    macro_rules! answer {
+        ($response:expr, $found:expr, $topic:ty, $partition:ty) => {{
+            let (found, mut topics) = ($found, Vec::new());
+            let response = $response.with_error_code(error_fields(&found).0);
+            for (name, partitions) in found.unwrap_or_default() {
+                let describe = |(index, found): (i32, Outcome<Option<Committed>>)| {
+                    let answer = <$partition>::default().with_error_code(error_fields(&found).0);
+                    let (offset, metadata) =
+                        found.ok().flatten().map_or((-1, String::new()), |it| (it.offset, it.metadata));
+                    answer
+                        .with_partition_index(index)
+                        .with_committed_offset(offset)
+                        .with_metadata(Some(metadata.into()))
+                };
+                let partitions = partitions.into_iter().map(describe).collect();
+                topics.push(<$topic>::default().with_name(name).with_partitions(partitions));
+            }
+            response.with_topics(topics)
+        }};
+    }
+    let (response, mut budget) = (OffsetFetchResponse::default(), Budget::default());
+    if call.version < BATCHED {
+        let asked = request
+            .topics
+            .map(|all| Asked::from_iter(all.into_iter().map(|it| (it.name, it.partition_indexes))));
+        let mut found =
+            find(&call, &request.group_id, asked.clone(), request.require_stable, &mut budget).await?;
+        if call.version < HAS_GROUP_ERROR {
+            found =
+                found.or_else(|failure| Ok(for_each(asked.unwrap_or_default(), |_, _| Err(failure.clone()))));
+        }
+        let response = answer!(response, found, OffsetFetchResponseTopic, OffsetFetchResponsePartition);
+        return Ok(Answer(response, budget.room));
+    }
+    let mut groups = Vec::new();
+    for group in request.groups {
+        let asked = group
+            .topics
+            .map(|all| Asked::from_iter(all.into_iter().map(|it| (it.name, it.partition_indexes))));
+        let found = find(&call, &group.group_id, asked, request.require_stable, &mut budget).await?;
+        let response = OffsetFetchResponseGroup::default().with_group_id(group.group_id);
+        groups.push(answer!(response, found, OffsetFetchResponseTopics, OffsetFetchResponsePartitions));
+    }
+    Ok(Answer(response.with_groups(groups), budget.room))
+}
+
+/// Without `asked`, it gives all that the group has and the caller may see.
+async fn find(
+    call: &Call,
+    name: &str,
+    asked: Option<Asked>,
+    must_be_stable: bool,
+    budget: &mut Budget,
+) -> Result<Outcome<Found>, Close> {
+    let confirmed = async {
+        let shard = groups::shard_of(&call.broker, name).await?;
+        shard.require_room(0)?;
+        shard.confirm().await?;
+        groups::require_sight(&shard, name, &call.caller).map(|()| shard)
+    };
+    let shard = match confirmed.await {
+        Ok(shard) => shard,
+        Err(failure) => return Ok(Err(failure)),
+    };
+    let size = |row: &Committed| MEMORY_BYTES_PER_ROW + row.metadata.len();
+    let key = |topic: &str, partition| (name.to_owned(), topic.to_owned(), partition);
+    let bytes = match &asked {
+        None => shard.tables().offsets_of(name).map(|(_, row)| size(row)).sum(),
+        Some(asked) => {
+            let keys =
+                asked.iter().flat_map(|(topic, all)| all.iter().map(|partition| key(topic, *partition)));
+            keys.filter_map(|key| shard.tables().offsets.get(&key).map(size)).sum()
+        }
+    };
+    budget.add(&call.broker, bytes).await?;
+    let wants_all = asked.is_none();
+    let asked = asked.unwrap_or_else(|| {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for ((_, topic, partition), _) in
+            shard.tables().offsets_of(name).filter(|(key, _)| call.caller.sees(&key.1))
+        {
+            all.entry(TopicName(topic.clone().into())).or_default().push(*partition);
+        }
+        all.into_iter().collect()
+    });
+    let mut ids = Vec::new();
+    for topic in look_up(call, asked.iter().map(|(topic, _)| topic.clone()).collect(), false).await {
+        ids.push(match topic {
+            Err(failure) if failure.code == Code::CoordinatorLoadInProgress => return Ok(Err(failure)),
+            Err(failure) if failure.code == Code::UnknownTopicOrPartition => Ok(None),
+            topic => topic.map(|topic| Some(topic.stream.id())),
+        });
+    }
+    let (tables, names) = (shard.tables(), Vec::from_iter(asked.iter().map(|(topic, _)| topic.clone())));
+    let mut found = for_each(asked, |topic, partition| {
+        let (id, topic): (Option<StreamId>, _) = (ids[topic].clone()?, &names[topic]);
+        if must_be_stable && hooks::is_pending(&tables, name, topic, partition) {
+            return Err(Failure::new(Code::UnstableOffsetCommit, "a transaction may yet change it"));
+        }
+        // Streams' ids only rise, so one that is higher is from a topic that this listener has yet to hear of.
+        Ok(tables
+            .offsets
+            .get(&key(topic, partition))
+            .filter(|row| id.is_some_and(|id| row.topic >= id))
+            .cloned())
+    });
+    if wants_all {
+        found.iter_mut().for_each(|(_, partitions)| partitions.retain(|(_, it)| !matches!(it, Ok(None))));
+        found.retain(|(_, partitions)| !partitions.is_empty());
+    }
+    Ok(Ok(found))
+}
+
+/// `find` is given a topic's place in the list, and a partition.
+fn for_each(asked: Asked, find: impl Fn(usize, i32) -> Outcome<Option<Committed>>) -> Found {
+    let find_all = |(place, (topic, partitions)): (usize, (TopicName, Vec<i32>))| {
+        (topic, partitions.into_iter().map(|partition| (partition, find(place, partition))).collect())
+    };
+    asked.into_iter().enumerate().map(find_all).collect()
+}
+
+pub async fn delete(call: Call, request: OffsetDeleteRequest) -> Result<Answer<OffsetDeleteResponse>, Close> {
+    let (name, mut topics) = (request.group_id.to_string(), Vec::new());
+    let delete_all = async {
+        let shard = groups::shard_of(&call.broker, &name).await?;
+        shard.require_room(0)?;
+        let turn = shard.lock(&name).await;
+        shard.confirm().await?;
+        call.caller.require_owner(&groups::owner(&shard, &name).ok_or_else(groups::not_found)?)?;
+        let subscribed = groups::inspect(&shard, &name, |group| subscriptions(group));
+        let subscribed =
+            subscribed.ok_or_else(|| Failure::new(Code::NonEmptyGroup, "the group has members"))?;
+        let mut changes = Vec::new();
+        for topic in request.topics {
+            let mut outcome = call.caller.require(Right::Read, &topic.name);
+            if subscribed.contains(topic.name.as_bytes()) {
+                outcome =
+                    outcome.and(Err(Failure::new(Code::GroupSubscribedToTopic, "a member reads the topic")));
+            }
+            let indexes = topic.partitions.iter().map(|partition| partition.partition_index);
+            let keys = indexes
+                .clone()
+                .filter(|_| outcome.is_ok())
+                .map(|it| (name.clone(), topic.name.to_string(), it));
+            let keys = keys.filter(|key| shard.tables().offsets.contains_key(key));
+            changes.extend(keys.map(|key| Change::delete::<Committed>(&key)));
+            let answer = OffsetDeleteResponsePartition::default().with_error_code(error_fields(&outcome).0);
+            let partitions = indexes.map(|index| answer.clone().with_partition_index(index)).collect();
+            topics
+                .push(OffsetDeleteResponseTopic::default().with_name(topic.name).with_partitions(partitions));
+        }
+        turn.write_in_parts(changes).await
+    };
+    let response = OffsetDeleteResponse::default().with_error_code(error_fields(&delete_all.await).0);
+    Ok(Answer(if response.error_code == 0 { response.with_topics(topics) } else { response }, None))
+}
+
+/// The topics that its members read, unless it has members that are not consumers.
+fn subscriptions(group: &Group) -> Option<BTreeSet<Bytes>> {
+    let mut topics = BTreeSet::new();
+    for (_, metadata) in group.members().flat_map(|member| &member.protocols) {
+        // In every version, they follow the version's number.
+        let mut rest = Some(metadata.clone()).filter(|_| group.row().protocol_type == "consumer")?;
+        rest.try_get_i16().ok()?;
+        for _ in 0..rest.try_get_i32().ok()? {
+            let length =
+                Some(usize::from(rest.try_get_u16().ok()?)).filter(|length| *length <= rest.len())?;
+            topics.insert(rest.split_to(length));
+        }
+    }
+    Some(topics)
+}

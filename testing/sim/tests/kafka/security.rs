@@ -1,0 +1,237 @@
+//! A secure cluster's listener, under the same tokens, rights and quotas as its hosts.
+
+use anabranch_client::{Client, Settings};
+use anabranch_kafka::COORDINATORS_STREAM;
+use anabranch_model::{Error, Grant, Principal, Resource, Right, Secret};
+use anabranch_sim::Credential;
+use anabranch_sim::kafka::{Cluster, Connection, Member, answer, fetch_request, topic_name};
+use anabranch_sim::pipeline::Tuning;
+use anabranch_world::World;
+use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::*;
+
+use super::calls::{creation, metadata};
+use super::site::{LITTLE_MEMORY, Site, TOPIC, numbered};
+use crate::rig::SECOND;
+
+/// It has one host, which therefore leads everything.
+async fn secure_site(world: &World) -> Site {
+    world.set_tls(Credential::node());
+    let tuning = Tuning { hosts: 1, kafka_memory_bytes: Some(4 * LITTLE_MEMORY), ..Tuning::default() };
+    let site = Site::tuned(world, tuning, 1).await;
+    let env = world.env().with_tls(Some(Credential::NONE));
+    Site { cluster: Cluster { env, ..site.cluster }, ..site }
+}
+
+impl Site {
+    async fn token(&self, client: &str, grants: &[(Right, &str)]) -> Secret {
+        let grants = grants.iter().map(|&(right, prefix)| Grant { right, prefix: prefix.into() }).collect();
+        self.rig.client.create_token(Principal { client: client.parse().unwrap(), grants }).await.unwrap()
+    }
+
+    async fn stranger(&self) -> Connection {
+        self.connect(&self.cluster.seeds[0]).await
+    }
+
+    /// `None` if it is turned away.
+    async fn bearer(&self, token: &Secret) -> Option<Connection> {
+        let mut connection = self.stranger().await;
+        connection.authenticate("PLAIN", format!("\0user\0{}", token.reveal())).await.ok()?.unwrap();
+        Some(connection)
+    }
+
+    fn member_with(&self, group: &str, token: &Secret) -> Member {
+        let mut member = Member::new(&self.cluster, group);
+        member.token = Some(token.reveal());
+        member
+    }
+}
+
+async fn is_served(connection: &mut Connection) -> bool {
+    connection.call(&metadata(TOPIC), 9).await.is_ok()
+}
+
+#[test]
+fn nothing_is_served_before_a_good_token_or_after_it_is_revoked() {
+    World::run(1, |world| async move {
+        let site = secure_site(&world).await;
+        let token = site.token("reader", &[(Right::Read, "")]).await;
+        let (good, bad) = (token.reveal(), Secret([7; 32]).reveal());
+        assert!(!is_served(&mut site.stranger().await).await);
+        let mut open = Vec::new();
+        for (mechanism, message, expected) in [
+            ("PLAIN", format!("\0user\0{good}"), Ok(())),
+            ("OAUTHBEARER", format!("n,,\x01auth=Bearer {good}\x01more=1\x01\x01"), Ok(())),
+            ("PLAIN", format!("\0user\0{bad}"), Err(SaslAuthenticationFailed)),
+            ("PLAIN", format!("\0{good}\0"), Err(SaslAuthenticationFailed)),
+            ("OAUTHBEARER", format!("n,,\x01auth=Bearer {bad}\x01\x01"), Err(SaslAuthenticationFailed)),
+            ("SCRAM-SHA-256", good.clone(), Err(UnsupportedSaslMechanism)),
+        ] {
+            let mut connection = site.stranger().await;
+            assert_eq!(connection.call(&ApiVersionsRequest::default(), 3).await.unwrap().error_code, 0);
+            assert_eq!(connection.authenticate(mechanism, message).await.unwrap(), expected);
+            assert_eq!(is_served(&mut connection).await, expected.is_ok());
+            open.push(connection);
+        }
+        open[0].send(&fetch_request(TOPIC, 0, 0, 1).with_max_wait_ms(20_000), 12).await.unwrap();
+        site.rig.client.revoke_token(token.hash().id()).await.unwrap();
+        let began = world.elapsed();
+        assert!(open[0].receive_frame().await.is_err() && world.elapsed() - began < SECOND);
+        assert!(!is_served(&mut open[1]).await);
+    });
+}
+
+#[test]
+fn each_call_about_a_topic_needs_its_right() {
+    World::run(1, |world| async move {
+        let site = secure_site(&world).await;
+        let allowed_if = |is_allowed: bool| is_allowed.then_some(()).ok_or(TopicAuthorizationFailed);
+        let grants =
+            [(Right::Admin, "other"), (Right::Read, "ord"), (Right::Write, "ord"), (Right::Admin, "ord")];
+        for (producer, (right, prefix)) in (0..).zip(grants) {
+            let mut it = site.bearer(&site.token("client", &[(right, prefix)]).await).await.unwrap();
+            let sees = prefix == "ord";
+            let may = |wanted| allowed_if(sees && [wanted, Right::Admin].contains(&right));
+            assert_eq!(
+                it.produce(TOPIC, 0, numbered(producer, 0..1)).await.unwrap().map(drop),
+                may(Right::Write)
+            );
+            assert_eq!(it.fetch(&fetch_request(TOPIC, 0, 0, 1)).await.unwrap().map(drop), may(Right::Read));
+            assert_eq!(it.offset_at(TOPIC, 0, -1).await.unwrap().map(drop), allowed_if(sees));
+            assert_eq!(
+                answer(it.call(&metadata(TOPIC), 9).await.unwrap().topics[0].error_code),
+                allowed_if(sees)
+            );
+            let all = it.call(&MetadataRequest::default().with_topics(None), 9).await.unwrap();
+            assert_eq!(all.topics.len(), usize::from(sees));
+            let made = it.call(&metadata("orders-asked-for"), 9).await.unwrap().topics[0].error_code == 0;
+            assert_eq!(made, may(Right::Admin).is_ok());
+            let created = it.call(&creation("orders-2", 1, &[]), 6).await.unwrap();
+            assert_eq!(answer(created.topics[0].error_code), may(Right::Admin));
+            let deletion = DeleteTopicsRequest::default().with_topic_names(vec![topic_name(TOPIC)]);
+            assert_eq!(
+                answer(it.call(&deletion, 5).await.unwrap().responses[0].error_code),
+                may(Right::Admin)
+            );
+        }
+    });
+}
+
+#[test]
+fn a_group_belongs_to_the_first_client_that_uses_it() {
+    World::run(1, |world| async move {
+        let site = secure_site(&world).await;
+        let owner = site.token("owner", &[(Right::Read, TOPIC)]).await;
+        let other = site.token("other", &[(Right::Admin, "k"), (Right::Read, ""), (Right::Write, "")]).await;
+        let monitor = site.token("monitor", &[(Right::Monitor, "")]).await;
+        let mut member = site.member_with("joined", &owner);
+        member.rebalance(1).await.unwrap();
+        member.commit(TOPIC, &[(0, 5)]).await.unwrap();
+        assert_eq!(member.commit("secrets", &[(0, 5)]).await, Err(TopicAuthorizationFailed));
+        site.member_with("assigned", &owner).commit(TOPIC, &[(0, 5)]).await.unwrap();
+        for group in ["joined", "assigned"] {
+            let mut thief = site.member_with(group, &other);
+            (thief.id, thief.generation) = (member.id.clone(), member.generation);
+            let outcomes = [
+                thief.commit(TOPIC, &[(0, 9)]).await,
+                thief.committed(TOPIC, 0).await.map(drop),
+                thief.sync(1).await.map(drop),
+                thief.heartbeat().await,
+                thief.leave().await,
+                thief.join().await,
+            ];
+            assert_eq!(outcomes, [Err(GroupAuthorizationFailed); 6]);
+            assert_eq!(site.member_with(group, &monitor).committed(TOPIC, 0).await, Ok(5));
+        }
+        let deletion = DeleteGroupsRequest::default().with_groups_names(vec![GroupId("assigned".into())]);
+        let administrator = site.token("ops", &[(Right::Admin, "")]).await;
+        let denied = Err(GroupAuthorizationFailed);
+        for (token, expected) in
+            [(&other, (0, denied)), (&monitor, (2, denied)), (&administrator, (2, Ok(())))]
+        {
+            let mut connection = site.bearer(token).await.unwrap();
+            let listed = connection.call(&ListGroupsRequest::default(), 5).await.unwrap().groups.len();
+            assert_eq!(
+                (listed, answer(connection.call(&deletion, 2).await.unwrap().results[0].error_code)),
+                expected
+            );
+        }
+        // Nor can a native client get at the log.
+        let (env, hosts) =
+            (world.env().with_tls(Some(Credential::bearer(&other))), site.rig.deployment.host_addresses());
+        let client = Client::connect_with(&env, &hosts, Settings::default()).await.unwrap();
+        let log = client.stream(COORDINATORS_STREAM).await.unwrap();
+        let write = async { log.writer().write("key", "value").await?.await };
+        assert!(matches!((write.await, log.delete().await), (Err(Error::Denied(_)), Err(Error::Denied(_)))));
+    });
+}
+
+#[test]
+fn a_client_is_held_to_its_quotas() {
+    World::run(1, |world| async move {
+        let site = secure_site(&world).await;
+        let token = site.token("small", &[(Right::Admin, "o")]).await;
+        let limits = [
+            (Resource::Streams, 1),
+            (Resource::Groups, 1),
+            (Resource::Members, 1),
+            (Resource::MemberTimeoutSeconds, 30),
+        ];
+        site.rig
+            .client
+            .set_quotas(Some("small"), &limits.map(|(it, limit)| (it, Some(limit))))
+            .await
+            .unwrap();
+        world.sleep(SECOND).await;
+        let mut connection = site.bearer(&token).await.unwrap();
+        for (name, expected) in [("one", Ok(())), ("other", Err(PolicyViolation))] {
+            assert_eq!(
+                answer(connection.call(&creation(name, 1, &[]), 6).await.unwrap().topics[0].error_code),
+                expected
+            );
+        }
+        let mut member = site.member_with("group", &token);
+        member.session_timeout_ms = 31_000;
+        assert_eq!(member.join().await, Err(InvalidSessionTimeout));
+        member.session_timeout_ms = 30_000;
+        assert_eq!(
+            (member.join().await, site.member_with("group", &token).join().await),
+            (Ok(()), Err(GroupMaxSizeReached))
+        );
+        // Each shard counts for itself.
+        let mut made = 1;
+        for number in 0..100 {
+            let outcome = site.member_with(&format!("group-{number}"), &token).commit(TOPIC, &[(0, 1)]).await;
+            made += outcome.inspect_err(|error| assert_eq!(*error, PolicyViolation)).iter().count();
+        }
+        assert!((2..=32).contains(&made), "{made}");
+        drop(member);
+        site.rig.client.set_quotas(Some("small"), &[(Resource::Connections, Some(2))]).await.unwrap();
+        world.sleep(SECOND).await;
+        let second = site.bearer(&token).await;
+        assert!(second.is_some() && site.bearer(&token).await.is_none());
+    });
+}
+
+#[test]
+fn neither_strangers_nor_another_client_can_take_every_connection() {
+    World::run(1, |world| async move {
+        let (site, mut open) = (secure_site(&world).await, Vec::new());
+        let greedy = site.token("greedy", &[(Right::Read, "")]).await;
+        for _ in 0..100 {
+            open.extend(site.bearer(&greedy).await);
+        }
+        assert!((10..100).contains(&open.len()), "{}", open.len());
+        let mut strangers = Vec::new();
+        for _ in 0..100 {
+            strangers.push(site.stranger().await);
+        }
+        let mut modest = site.bearer(&site.token("modest", &[(Right::Read, "")]).await).await.unwrap();
+        assert!(is_served(&mut modest).await && is_served(&mut open[0]).await);
+        let (last, began) = (strangers.last_mut().unwrap(), world.elapsed());
+        assert!(last.receive_frame().await.is_err() && world.elapsed() - began < 31 * SECOND);
+        let (mut large, began) = (site.stranger().await, world.elapsed());
+        large.send_frame(100_000, &[0, 18]).await.unwrap();
+        assert!(large.receive_frame().await.is_err() && world.elapsed() - began < SECOND);
+    });
+}
