@@ -30,7 +30,7 @@ A snapshot that is as new as its mark, and whose original is silent, looked just
 The rule is that **a start is a restart only on the last process's own host, once that process has let go of its address.**
 
 - On another host the disk counts as old. The others must vouch for every log, and its lineage ends, so that it cannot vouch for the next snapshot.
-- On the same host it waits while the address is silent. That covers a clone which advertises its original's address.
+- On the same host it waits until a call to the address comes to itself, or fails at once if the port has changed. That covers a clone which advertises its original's address.
 - `--moved-from HOST` is the operator's word for a move. It names the old host, so a flag that stays in a unit file, or is cloned with it, does nothing later.
 
 | rejected | why |

@@ -23,6 +23,7 @@ use crate::journal::{Manifest, Turn};
 use crate::rejoin::{if_moved_from, report_wait};
 
 const RPC_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// The last process that had this server's name.
 pub enum Predecessor {
@@ -46,22 +47,27 @@ pub async fn require_no_twin(
         return Ok(Predecessor::Gone);
     };
     let settings = PeerSettings { cluster: Some(cluster), rpc_timeout: 2 * RPC_TIMEOUT };
-    let anonymous = Peer::new(env, twin.address.clone(), settings).expect_boot(twin.identity.boot).clone();
     let question = GetAcknowledged { log: LogId::Controller, ledger: Default::default() };
     let (host, mut has_waited) = (twin.address.host(), false);
     let is_own_disk = manifest.boots.contains(&twin.identity.boot);
     let is_own_host = host == address.host() || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-    loop {
+    let anonymous = loop {
+        let anonymous =
+            Peer::new(env, twin.address.clone(), settings).expect_boot(twin.identity.boot).clone();
+        let mut was_called = false;
         let answer = tokio::select! {
             biased;
             answer = env.timeout(RPC_TIMEOUT, anonymous.call_as_any_node().call(&question)) => answer,
-            never = hang_up_on_callers(listener) => match never {},
+            never = hang_up_on_callers(listener, &mut was_called) => match never {},
         };
         match answer {
-            Some(Ok(_)) => break,
+            Some(Ok(_)) => break anonymous,
             _ if moved_from.as_deref() == Some(host) => return Ok(Predecessor::Gone),
-            None if is_own_host && is_own_disk => {}
-            Some(Err(_)) if is_own_host => return Ok(Predecessor::Gone),
+            // A clone may advertise its original's address, and get an error from the network on the way there.
+            Some(Err(_)) if is_own_host && (was_called || twin.address != *address) => {
+                return Ok(Predecessor::Gone);
+            }
+            _ if is_own_host && is_own_disk => env.sleep(RETRY_AFTER).await,
             _ => return Ok(Predecessor::Elsewhere(host.into())),
         }
         if !std::mem::replace(&mut has_waited, true) {
@@ -73,7 +79,7 @@ pub async fn require_no_twin(
             );
             report_wait(env, obstacle, waiting);
         }
-    }
+    };
     let refusal = |advice| {
         let at = &twin.address;
         Error::Invalid(format!(
@@ -100,7 +106,9 @@ pub async fn require_no_twin(
 }
 
 /// After a plain restart the question comes to this very process, and would otherwise wait out its time.
-async fn hang_up_on_callers(listener: &mut dyn Listener) -> Infallible {
-    while listener.accept().await.is_ok() {}
+async fn hang_up_on_callers(listener: &mut dyn Listener, was_called: &mut bool) -> Infallible {
+    while listener.accept().await.is_ok() {
+        *was_called = true;
+    }
     std::future::pending().await
 }
