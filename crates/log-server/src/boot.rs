@@ -79,7 +79,7 @@ pub async fn boot(
         Some(cluster) => registry.get_patiently::<KeeperSet>(&cluster).await?.is_some(),
         None => true,
     };
-    let (manifest_bytes, max_files) =
+    let (manifest_bytes, max_files, shared_bytes) =
         divide_budget(settings, &manifest, found.bytes, keeper_bytes * u64::from(has_keepers))?;
     cluster.into_iter().try_for_each(|cluster| manifest.assign_to(cluster))?;
     manifest.require_server(&settings.name)?;
@@ -141,7 +141,8 @@ pub async fn boot(
         Some(cluster) => cluster,
         None => enrol(registry, &record, &manifests, &mut journal).await?,
     };
-    let mut store = Store::new(journal, index, Budget::new(max_files), identity, damaged);
+    let budget = Budget::new(max_files).shared_with_keeper(shared_bytes, settings.least_files as usize);
+    let mut store = Store::new(journal, index, budget, identity, damaged);
     logs.into_iter()
         .for_each(|(log, snapshot_bytes, deletions)| store.keep_room(log, snapshot_bytes, deletions));
     let registration = registry.register_own_boot(&settings.name, &settings.address).await?;
@@ -236,13 +237,13 @@ fn require_no_foreign_ledger(index: &mut Index, log: LogId, record: &LogRecord) 
     Ok(())
 }
 
-/// Gives the size of each manifest, and how many journal files fit beside them.
+/// Gives the size of each manifest, how many journal files fit beside them, and the bytes that those share with the keeper.
 fn divide_budget(
     settings: &Settings,
     manifest: &Manifest,
     present_bytes: u64,
     keeper_bytes: u64,
-) -> Result<(u64, usize)> {
+) -> Result<(u64, usize, u64)> {
     let (&Settings { budget_bytes, least_files, .. }, file_bytes) = (settings, manifest.geometry.file_bytes);
     let manifest_bytes = |files| Manifest::capacity_bytes(manifest.geometry, files).max(present_bytes);
     let overhead_bytes = |budget_bytes| {
@@ -260,7 +261,8 @@ fn divide_budget(
              manifests; raise it to at least {enough_bytes}"
         )));
     }
-    Ok((manifest_bytes(enough_bytes / file_bytes), files_in(enough_bytes) as usize))
+    let shared_bytes = enough_bytes + 2 * keeper_bytes - overhead_bytes(enough_bytes);
+    Ok((manifest_bytes(enough_bytes / file_bytes), files_in(enough_bytes) as usize, shared_bytes))
 }
 
 async fn settle_lineage(

@@ -55,6 +55,8 @@ pub enum Fit {
 
 pub struct Budget {
     max_files: usize,
+    /// What the journal's files and the keeper's have between them, and how many the journal always keeps.
+    shared: (u64, usize),
     /// What each log that is here expects its next snapshot to take.
     pub snapshot_bytes: BTreeMap<LogId, u64>,
     /// How many deletions each may have to log.
@@ -65,7 +67,22 @@ pub struct Budget {
 
 impl Budget {
     pub fn new(max_files: usize) -> Self {
-        Self { max_files, snapshot_bytes: BTreeMap::new(), deletions: BTreeMap::new(), disk_is_full: false }
+        let (snapshot_bytes, deletions) = Default::default();
+        Self { max_files, shared: (0, max_files), snapshot_bytes, deletions, disk_is_full: false }
+    }
+
+    #[must_use]
+    pub fn shared_with_keeper(self, bytes: u64, least_files: usize) -> Self {
+        Self { shared: (bytes, least_files), ..self }
+    }
+
+    /// Lowers the journal's budget, if it must. Gives how many files that has if it was low enough already.
+    pub fn leave_to_keeper(&mut self, geometry: Geometry, keeper_bytes: u64) -> Option<usize> {
+        let (bytes, least_files) = self.shared;
+        let files = (bytes.saturating_sub(keeper_bytes) / geometry.file_bytes) as usize;
+        let was_enough = self.max_files <= files;
+        self.max_files = self.max_files.min(files.max(least_files));
+        was_enough.then_some(files)
     }
 
     pub fn fit(&self, journal: &Journal, after: Usage, space_class: SpaceClass) -> Fit {

@@ -166,7 +166,9 @@ impl LogServer {
         // In a task of its own, so that each batch does not also poll all that follows.
         let writes = env.spawn(async move { writer::write_jobs(&writing, &manifests).await });
         let (keeping, saving) = (shared.clone(), shared.clone());
-        let saves = env.spawn(async move { saving.keeper.save_changes(&saving.env, keeper_files).await });
+        let saves = env.spawn(async move {
+            saving.keeper.save_changes(&saving.env, keeper_files, |it| saving.leave_to_keeper(it)).await
+        });
         let upkeep =
             env.spawn({
                 let (registry, name, own) = (registry.clone(), name.clone(), Arc::new(registration.into()));
@@ -350,6 +352,12 @@ impl Shared {
             Ok(write) => self.update(|state| state.queue.push_write(&self.env, write, writer)),
             Err(error) => writer.finish(Err(error)),
         }
+    }
+
+    /// Tells whether the journal has given up enough files.
+    fn leave_to_keeper(&self, bytes: u64) -> bool {
+        let files = self.update(|state| state.store.leave_to_keeper(bytes));
+        files.is_some_and(|files| self.folder.slots().len() <= files)
     }
 
     fn answer_as_keeper<C: Call<Reply: Send>>(

@@ -219,6 +219,11 @@ impl Store {
         self.budget.room(&self.journal)
     }
 
+    /// See [`Budget::leave_to_keeper`].
+    pub fn leave_to_keeper(&mut self, bytes: u64) -> Option<usize> {
+        self.budget.leave_to_keeper(self.journal.geometry(), bytes)
+    }
+
     pub fn shrink_to_budget(&mut self) {
         let surplus = self.budget.surplus_files(&self.journal);
         if surplus > 0 {

@@ -76,7 +76,17 @@ impl FoundKeeperFiles {
     }
 
     pub fn into_files(self, disk: Arc<dyn Disk>, bytes: u64) -> (KeeperFiles, Contents) {
-        (KeeperFiles { disk, files: Vec::new(), bytes, edition: self.edition, end: None }, self.contents)
+        (
+            KeeperFiles {
+                disk,
+                files: Vec::new(),
+                bytes,
+                wanted_bytes: bytes,
+                edition: self.edition,
+                end: None,
+            },
+            self.contents,
+        )
     }
 }
 
@@ -86,6 +96,7 @@ pub struct KeeperFiles {
     files: Vec<Arc<dyn DiskFile>>,
     /// Of each.
     bytes: u64,
+    wanted_bytes: u64,
     edition: u64,
     /// Of the edition's frames. A boot begins an edition of its own.
     end: Option<u64>,
@@ -106,16 +117,23 @@ impl KeeperFiles {
         self.encode(Part::Whole(contents.clone()))
     }
 
-    /// Makes the files, and makes them longer if the contents have outgrown them. It may be tried again if the disk is full.
-    pub async fn make_room(&mut self, frame: &AlignedBuffer) -> io::Result<()> {
+    /// Makes the files, and makes them longer if the contents are outgrowing them. It may be tried again if the disk is full.
+    ///
+    /// `take_room` asks the journal to leave so many bytes for both files, and tells whether it has. It is asked early, since a
+    /// frame that does not fit cannot wait for that: the journal may be full until this very write lets a log be truncated.
+    pub async fn make_room(
+        &mut self,
+        frame: &AlignedBuffer,
+        take_room: impl Fn(u64) -> bool,
+    ) -> io::Result<()> {
         let needed = frame.len() as u64;
-        if self.files.is_empty() || needed > self.bytes {
-            let bytes = if needed > self.bytes {
-                (needed + needed / 4).next_multiple_of(self.disk.block_bytes() as u64)
-            } else {
-                self.bytes
-            };
-            let [a, b] = FILE_NAMES;
+        if needed > self.bytes / 2 {
+            self.wanted_bytes = self.wanted_bytes.max((2 * needed).next_power_of_two());
+        }
+        let grows =
+            self.wanted_bytes > self.bytes && (take_room(2 * self.wanted_bytes) || needed > self.bytes);
+        if self.files.is_empty() || grows {
+            let (bytes, [a, b]) = (if grows { self.wanted_bytes } else { self.bytes }, FILE_NAMES);
             self.files = vec![self.disk.allocate(a, bytes).await?, self.disk.allocate(b, bytes).await?];
             self.bytes = bytes;
         }

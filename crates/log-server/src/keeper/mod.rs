@@ -80,8 +80,13 @@ impl Keeper {
         env.timeout(DISK_CHECK_TIMEOUT, self.step(|it| it.status())).await
     }
 
-    /// Changes that come during one write share the next.
-    pub async fn save_changes(&self, env: &Env, mut files: KeeperFiles) -> io::Result<Infallible> {
+    /// Changes that come during one write share the next. See [`KeeperFiles::make_room`] for `take_room`.
+    pub async fn save_changes(
+        &self,
+        env: &Env,
+        mut files: KeeperFiles,
+        take_room: impl Fn(u64) -> bool,
+    ) -> io::Result<Infallible> {
         loop {
             while self.state.lock().changes() == *self.saved.borrow() {
                 self.has_unsaved.notified().await;
@@ -92,7 +97,7 @@ impl Keeper {
             };
             // A keeper on a full disk falls silent, and is replaced. Its journal has its room already.
             let mut backoff = Backoff::default();
-            while let Err(error) = files.make_room(&frame).await {
+            while let Err(error) = files.make_room(&frame, &take_room).await {
                 if error.kind() != io::ErrorKind::StorageFull {
                     return Err(error);
                 }

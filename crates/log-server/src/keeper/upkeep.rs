@@ -326,8 +326,20 @@ impl<'a> Upkeep<'a> {
         let set = &handover.set;
         tracing::info!(number = %set.number, keepers = ?Vec::from_iter(set.members.keys()), "the keepers have changed");
         self.env.count("keepers_changed");
-        if self.install(handover, set.members.keys().collect()).await {
+        // A successor that has been chosen cannot be taken back. If it is lost, others are founded once it is published.
+        if self.install(handover, set.members.keys().collect()).await || self.are_all_lost(set).await {
             self.publish(set).await;
+        }
+    }
+
+    fn are_all_declared(&self, set: &KeeperSet) -> bool {
+        set.members.keys().all(|it| self.declarations.view().get(it).is_some())
+    }
+
+    async fn are_all_lost(&self, set: &KeeperSet) -> bool {
+        self.are_all_declared(set) && {
+            let statuses = self.ask(set.members.keys(), GetKeeperStatus::Plain).await;
+            self.declared_lost(set, &statuses).await.len() == set.members.len()
         }
     }
 
@@ -351,7 +363,7 @@ impl<'a> Upkeep<'a> {
 
     /// No member is left to choose a successor, so the registry does. Its copies of the records are all that is left.
     async fn found_anew_if_all_are_lost(&self, set: &KeeperSet) -> Next {
-        if set.members.keys().any(|it| self.declarations.view().get(it).is_none()) {
+        if !self.are_all_declared(set) {
             return Next::Idle;
         }
         let statuses = self.ask(set.members.keys(), GetKeeperStatus::Plain).await;

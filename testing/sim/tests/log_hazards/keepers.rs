@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use anabranch_ledger::{IfMissing, Log, LogClient, LogSettings};
-use anabranch_model::{ContainerId, LogId, OwnerEpoch};
+use anabranch_model::{BootId, ContainerId, LogId, OwnerEpoch};
 use anabranch_registry::records::{LogRecord, LogServerRecord, LostDisk};
-use anabranch_sim::Process;
 use anabranch_sim::pipeline::Tuning;
+use anabranch_sim::{Cluster, Process, Shape};
 use anabranch_wire::calls::control::KeeperStanding;
-use anabranch_wire::calls::keepers::{Ballot, ChangeKeepers};
+use anabranch_wire::calls::keepers::{Ballot, ChangeKeepers, KeeperSet, SetNumber};
 use anabranch_world::World;
+use futures::future::join_all;
 
 use crate::log_hazards::continuity::registry_on;
 use crate::log_hazards::scene::{LOG, Scene, append, contents, restart};
@@ -85,6 +86,32 @@ fn a_record_that_the_registry_has_lost_is_found_after_every_keeper_restarts() {
     }
 }
 
+#[test]
+fn records_that_outgrow_the_keepers_files_take_their_room_from_the_journal() {
+    World::run(0, async |world| {
+        let (file_bytes, budget_bytes) = (32 << 10, 4 << 20);
+        let shape =
+            Shape { copies: 3, log_servers: 3, zones: 1, file_bytes, budget_bytes, believe_after: None };
+        let scene = Scene { cluster: Cluster::start(&world, shape).await, world, log: LOG };
+        let client = scene.client("owner").await;
+        let log = scene.own(&client, 1).await;
+        let fill = async || {
+            while log.progress().room.free_bytes > file_bytes {
+                append(&log, &"x".repeat(8 << 10)).await;
+            }
+            log.truncate(log.acknowledged(), log.acknowledged());
+            scene.world.sleep(5 * SECOND).await;
+        };
+        fill().await;
+        for log in (0..300).map(|it| LogId::Container(ContainerId(it))) {
+            drop(Log::take_over(&client, log, OwnerEpoch(1), IfMissing::Create, &drop).await.unwrap());
+            scene.cluster.check_disk_budgets();
+        }
+        fill().await;
+        scene.cluster.check_disk_budgets();
+    });
+}
+
 /// Whoever began it has sealed most members, and may have handed the records over before it went.
 #[test]
 fn an_unfinished_change_is_finished_with_the_same_successor() {
@@ -110,6 +137,35 @@ fn an_unfinished_change_is_finished_with_the_same_successor() {
             (2, "0 1 2")
         );
         assert_eq!(contents(&scene.own(&client, 4).await).await, ["first", "second"]);
+    });
+}
+
+#[test]
+fn a_successor_that_is_lost_before_it_has_the_records_is_replaced_once_it_is_declared_lost() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 10).await;
+        let (client, set) = (scene.client("owner").await, scene.cluster.keeper_set().await);
+        let (keepers, lost) = (scene.cluster.keepers().await, [5, 7, 9].map(|it| scene.server(it)));
+        client.avoid(lost.iter().map(|it| it.name()).collect());
+        append(&scene.own(&client, 1).await, "entry").await;
+        lost.iter().for_each(|it| it.lose_for_good());
+        let successor = KeeperSet {
+            number: SetNumber { changes: set.number.changes + 1, ..set.number },
+            members: lost.iter().map(|it| (it.name(), BootId(1))).collect(),
+        };
+        let change = ChangeKeepers {
+            set: set.number,
+            ballot: Ballot { round: 9, nonce: 0 },
+            successor: Some(successor),
+        };
+        let peers = join_all(keepers.iter().map(|it| scene.cluster.peer_as_a_node(it))).await;
+        let votes = join_all(peers.iter().map(|it| it.call(&change))).await;
+        assert!(votes.into_iter().all(|it| it.unwrap().is_some()));
+        assert!(scene.take_over(&client, 2, 20 * SECOND).await.is_err());
+        for server in lost {
+            scene.cluster.declare_lost(server).await.unwrap();
+        }
+        assert_eq!(contents(&scene.own(&client, 3).await).await, ["entry"]);
     });
 }
 
