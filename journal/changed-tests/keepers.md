@@ -48,6 +48,8 @@ Their assertions are the same.
 - `an_original_that_has_lost_its_registry_still_keeps_a_copy_from_claiming_its_storage` takes the original's registry away once the copy's log servers have started, since [they no longer start](../bugs/1600-snapshots-take-running-servers-names.md#cost) before.
 - The expected failure of bug 1051 passes, and is no longer marked.
 - The log servers of a whole copy, in `running_copy` and the scenario `copies`, start with `moved_from`, as [the runbook now says](../bugs/1600-snapshots-take-running-servers-names.md#bug-1601). Their assertions are the same.
+- In the scenario `restore`, a write to the registry that is still held up when its site is destroyed is now dropped. It used to land in the next site's new registry, which has the same simulated address. At seed 75 a lost cluster's manifest so reached another cluster, whose container took it for a later owner's and deleted no objects. No real write can do that, since it is bound to a connection that ended with its etcd. Late writes within a site are as they were.
+- `anabranch-processes` starts etcd with `deploy/etcd.env`, so real-process tests now have its short election. The audit keeps etcd's default.
 
 ## Removed
 

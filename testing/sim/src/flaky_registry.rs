@@ -3,7 +3,7 @@
 //! It can also lead to a member that has *diverged*, which no backend allows, and which etcd does after one returns with an old disk.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -37,6 +37,7 @@ pub struct FlakyRegistry {
     pub restarts: RestartJudge,
     /// The processes that the other member answers.
     diverged: Arc<Mutex<BTreeSet<String>>>,
+    is_destroyed: Arc<AtomicBool>,
 }
 
 /// What all of a cluster's processes have asked of the registry.
@@ -60,7 +61,13 @@ impl FlakyRegistry {
             readers_only: Arc::default(),
             traffic: Arc::default(),
             diverged: Arc::default(),
+            is_destroyed: Arc::default(),
         }
+    }
+
+    /// Writes that are still held up go with it, and do not reach another registry that is given its address.
+    pub fn destroy(&self) {
+        self.is_destroyed.store(true, Relaxed);
     }
 
     pub fn take_traffic(&self) -> RegistryTraffic {
@@ -188,9 +195,12 @@ impl Backend for Path {
             _ => {
                 self.env.count("fault_registry_write_late");
                 let (late, path, key) = (world.sleep(delay), sound_path.clone(), key.to_owned());
+                let is_destroyed = self.flaky.is_destroyed.clone();
                 let land = async move {
                     late.await;
-                    path.swap(&key, expected, value).await
+                    if !is_destroyed.load(Relaxed) {
+                        path.swap(&key, expected, value).await.ok();
+                    }
                 };
                 world.env().spawn(land).detach();
             }

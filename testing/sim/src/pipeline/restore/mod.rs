@@ -201,6 +201,7 @@ async fn stop_and_back_up(site: &Deployment, vault: &Vault, victims: Victims, rn
 async fn destroy(site: Arc<Deployment>, rng: &mut Rng) {
     let world = site.world().clone();
     site.cluster.processes().iter().for_each(|it| it.lose_for_good());
+    site.cluster.registry.destroy();
     crate::faults::put_right(&site.cluster);
     for Process { node, .. } in site.cluster.processes().iter().map(Arc::as_ref) {
         node.disk().wipe();
