@@ -3,6 +3,7 @@
 //! The registry's members may have diverged in any way, so whoever asks it is told of any set that there has been, and
 //! is granted any claim. Owners claim the log, read its record and store the next. Any server may restart, and one with
 //! an old or empty disk. A *change* replaces the set, by a round of Paxos among its members.
+//! An operator may declare a server lost. If it returns after all, the registry may go on showing the declaration.
 //!
 //! The ledger model shows how a ledger is ended, given that it is the last. This one shows that an owner knows the last.
 
@@ -15,6 +16,7 @@ pub const ONE_SUCCESSOR: &str = "a set is followed by only one other";
 
 pub const OUTLIVES_A_CHANGE: &str = "an owner reads in one set what another stored in the last";
 pub const OUTLIVES_A_POWER_CUT: &str = "it does so after most keepers have restarted, one with a bad disk";
+pub const OUTLIVES_A_DECLARATION: &str = "a set is changed without a server that has been declared lost";
 
 const MOST_SERVERS: usize = 4;
 
@@ -35,12 +37,19 @@ pub enum Rule {
     RecordsAreHandedOver,
     /// A change goes on with any successor that a keeper has accepted.
     AcceptedSuccessorsStand,
+    /// A declaration counts only if it is later than the start of each keeper that answers.
+    DeclarationsAreDated,
+    /// A set that has shrunk to two is not changed by one of them and the server that it has dropped.
+    DroppedKeepersDoNotVote,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Keepers {
-    /// The first three are the first set. A fourth may take the place of one.
+    /// A fourth may take the place of a keeper.
     pub servers: u8,
+    /// So many of them are the first set. With two, it has shrunk from three.
+    pub first_keepers: u8,
+    pub may_declare: bool,
     pub owners: u8,
     /// How many are attempted.
     pub changes: u8,
@@ -93,6 +102,15 @@ enum Change {
     Chosen(Members, Kept),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+struct Declaration {
+    server: u8,
+    /// At the time.
+    boots: [u8; MOST_SERVERS],
+    /// Until then the server takes no call, and is the one failed disk.
+    has_returned: bool,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct State {
     servers: [Server; MOST_SERVERS],
@@ -103,6 +121,8 @@ pub struct State {
     /// A copy of one server's disk, and whether that or an empty one has been put in its place.
     copy: Option<(u8, Stored)>,
     has_bad_disk: bool,
+    declaration: Option<Declaration>,
+    has_used_declaration: bool,
     /// The records that owners have used, and in which set the last was read.
     used: [Set; 2],
     read_in: u8,
@@ -126,6 +146,8 @@ pub enum Action {
     Install { change: u8, server: u8 },
     CopyDisk(u8),
     Restart(u8, Disk),
+    Declare(u8),
+    Return,
 }
 
 impl Kept {
@@ -153,9 +175,13 @@ impl State {
     fn takers(&self, set: Members, reaches: Set, takes: impl Fn(u8, Stored) -> bool) -> Option<Set> {
         let is_taker = |server: u8| {
             let stored = self.servers[usize::from(server)].stored;
-            set.servers.contains(server) && stored.set == Some(set) && takes(server, stored)
+            self.away() != Some(server) && stored.set == Some(set) && takes(server, stored)
         };
         reaches.iter().all(is_taker).then_some(reaches)
+    }
+
+    fn away(&self) -> Option<u8> {
+        self.declaration.filter(|it| !it.has_returned).map(|it| it.server)
     }
 
     fn restarts(&self) -> u8 {
@@ -170,7 +196,8 @@ impl Keepers {
 
     fn serve(&self, state: &State, set: Members, reaches: Set, owner: u8) -> Option<Set> {
         state.takers(set, reaches, |server, stored| {
-            (state.has_kept_running(server, set) || !self.has(Rule::RestartsDoNotCount))
+            set.servers.contains(server)
+                && (state.has_kept_running(server, set) || !self.has(Rule::RestartsDoNotCount))
                 && (stored.successor.is_none() || !self.has(Rule::AcceptingSeals))
                 && (stored.log.claim <= owner || !self.has(Rule::ClaimsFence))
         })
@@ -180,7 +207,20 @@ impl Keepers {
     fn remember_all(&self, state: &State, set: Members, answered: Set) -> bool {
         let is_trusted =
             |it: &u8| state.has_kept_running(*it, set) || !self.has(Rule::AllAnswerAfterRestarts);
-        set.is_majority(answered.iter().filter(is_trusted).count()) || answered == set.servers
+        let is_believed = |declaration: &Declaration| {
+            let is_later = |it: u8| declaration.boots[usize::from(it)] == state.servers[usize::from(it)].boot;
+            answered.iter().all(is_later) || !self.has(Rule::DeclarationsAreDated)
+        };
+        let lost = state.declaration.filter(is_believed).map(|it| it.server);
+        set.is_majority(answered.iter().filter(is_trusted).count())
+            || set.servers.iter().all(|it| answered.contains(it) || lost == Some(it))
+    }
+
+    fn voters(&self, state: &State, set: Members, reaches: Set, change: u8) -> Option<Set> {
+        state.takers(set, reaches, |server, stored| {
+            stored.promised <= change
+                && (set.servers.contains(server) || !self.has(Rule::DroppedKeepersDoNotVote))
+        })
     }
 
     fn claim(&self, state: &mut State, owner: u8, set: Members, reaches: Set) -> Option<()> {
@@ -213,7 +253,7 @@ impl Keepers {
 
     fn prepare(&self, state: &mut State, change: u8, set: Members, reaches: Set, out: u8) -> Option<()> {
         require(state.changes[usize::from(change)] == Change::Idle)?;
-        let answered = state.takers(set, reaches, |_, stored| stored.promised <= change)?;
+        let answered = self.voters(state, set, reaches, change)?;
         require(self.remember_all(state, set, answered))?;
         let mut accepted = None;
         for server in answered.iter() {
@@ -229,7 +269,7 @@ impl Keepers {
 
     fn accept(&self, state: &mut State, change: u8, reaches: Set) -> Option<()> {
         let Change::Prepared(set, next) = state.changes[usize::from(change)] else { return None };
-        let answered = state.takers(set, reaches, |_, stored| stored.promised <= change)?;
+        let answered = self.voters(state, set, reaches, change)?;
         let mut log = Kept::default();
         for server in answered.iter() {
             let stored = state.stored(server);
@@ -239,6 +279,8 @@ impl Keepers {
         if self.remember_all(state, set, answered) {
             let log = if self.has(Rule::RecordsAreHandedOver) { log } else { Kept::default() };
             state.changes[usize::from(change)] = Change::Chosen(next, log);
+            let running = answered.iter().filter(|it| state.has_kept_running(*it, set)).count();
+            state.has_used_declaration |= !set.is_majority(running) && answered.len() < set.servers.len();
             if !state.sets.contains(&next) {
                 state.sets.push(next);
             }
@@ -249,7 +291,10 @@ impl Keepers {
     fn restart(&self, state: &mut State, server: u8, disk: Disk) -> Option<()> {
         require(state.restarts() < self.restarts)?;
         state.servers[usize::from(server)].boot += 1;
-        require(disk == Disk::Own || !std::mem::replace(&mut state.has_bad_disk, true))?;
+        require(
+            disk == Disk::Own
+                || (state.away().is_none() && !std::mem::replace(&mut state.has_bad_disk, true)),
+        )?;
         let set = state.stored(server).set;
         match disk {
             Disk::Own => {}
@@ -266,7 +311,7 @@ impl Model for Keepers {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let first = Members { servers: Set::from_iter(0..3), ..Members::default() };
+        let first = Members { servers: Set::from_iter(0..self.first_keepers), ..Members::default() };
         let mut state = State { sets: vec![first], ..State::default() };
         (0..3).for_each(|server| state.stored(server).set = Some(first));
         vec![state]
@@ -299,6 +344,9 @@ impl Model for Keepers {
         // The keepers are alike, so it is always the second whose disk is bad.
         actions.extend([Action::CopyDisk(1), Action::Restart(1, Disk::Old), Action::Restart(1, Disk::Empty)]);
         actions.extend((0..3).map(|server| Action::Restart(server, Disk::Own)));
+        if self.may_declare {
+            actions.extend([Action::Declare(0), Action::Return]);
+        }
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -324,6 +372,12 @@ impl Model for Keepers {
                 state.copy = Some((server, *state.stored(server)));
             }
             Action::Restart(server, disk) => self.restart(&mut state, server, disk)?,
+            Action::Declare(server) => {
+                require(state.declaration.is_none() && !state.has_bad_disk)?;
+                let boots = state.servers.map(|it| it.boot);
+                state.declaration = Some(Declaration { server, boots, has_returned: false });
+            }
+            Action::Return => state.declaration.as_mut().filter(|it| !it.has_returned)?.has_returned = true,
         }
         Some(state)
     }
@@ -340,6 +394,9 @@ impl Model for Keepers {
                 state.sets.iter().zip(0..).all(|(set, number)| set.number == number)
             }),
             Property::<Self>::sometimes(OUTLIVES_A_CHANGE, |_, state| outlives_a_change(state)),
+            Property::<Self>::sometimes(OUTLIVES_A_DECLARATION, |_, state| {
+                outlives_a_change(state) && state.has_used_declaration
+            }),
             Property::<Self>::sometimes(OUTLIVES_A_POWER_CUT, |_, state| {
                 let restarted =
                     state.sets.last().expect("there is a first").boots.iter().filter(|it| **it > 0);

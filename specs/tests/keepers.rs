@@ -1,9 +1,19 @@
 use anabranch_specs::check::Check;
 use anabranch_specs::keepers::*;
 
-const RESTARTS: Keepers = Keepers { servers: 3, owners: 2, changes: 1, restarts: 2, without: None };
-const MOVES: Keepers = Keepers { servers: 4, owners: 2, changes: 1, restarts: 1, without: None };
-const RIVAL_CHANGES: Keepers = Keepers { servers: 4, owners: 0, changes: 2, restarts: 2, without: None };
+const RESTARTS: Keepers = Keepers {
+    servers: 3,
+    first_keepers: 3,
+    may_declare: false,
+    owners: 2,
+    changes: 1,
+    restarts: 2,
+    without: None,
+};
+const MOVES: Keepers = Keepers { servers: 4, restarts: 1, ..RESTARTS };
+const RIVAL_CHANGES: Keepers = Keepers { servers: 4, owners: 0, changes: 2, ..RESTARTS };
+const DECLARATIONS: Keepers = Keepers { may_declare: true, ..RESTARTS };
+const SHRUNK: Keepers = Keepers { first_keepers: 2, owners: 0, changes: 2, ..RESTARTS };
 
 #[test]
 fn no_log_goes_back_though_keepers_restart_on_bad_disks() {
@@ -40,4 +50,17 @@ fn the_set_forks_unless_a_change_finds_and_keeps_an_accepted_successor() {
     for rule in [Rule::AcceptedSuccessorsStand, Rule::AllAnswerAfterRestarts] {
         Keepers { without: Some(rule), ..RIVAL_CHANGES }.breaks(ONE_SUCCESSOR);
     }
+}
+
+#[test]
+fn no_log_goes_back_by_a_declaration_that_has_lapsed_unless_that_is_undated() {
+    DECLARATIONS.holds(&[OUTLIVES_A_DECLARATION]);
+    Keepers { without: Some(Rule::DeclarationsAreDated), ..DECLARATIONS }.breaks(ONE_HISTORY);
+}
+
+#[test]
+fn a_set_of_two_forks_if_the_server_that_it_has_dropped_may_stand_in() {
+    SHRUNK.holds(&[]);
+    Keepers { owners: 2, changes: 1, may_declare: true, ..SHRUNK }.holds(&[OUTLIVES_A_DECLARATION]);
+    Keepers { without: Some(Rule::DroppedKeepersDoNotVote), ..SHRUNK }.breaks(ONE_SUCCESSOR);
 }
