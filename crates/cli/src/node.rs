@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::num::NonZeroUsize;
 
 use anabranch_http::{Guard, Router};
-use anabranch_model::Address;
+use anabranch_model::{Address, Zone};
 use anabranch_platform::{Env, Listener};
 use anabranch_registry::{Location, Registry};
 use anabranch_tls::NodeCerts;
@@ -224,7 +224,7 @@ pub fn announce(address: &Address) {
 
 #[derive(Args)]
 pub struct RegistryArgs {
-    /// The registry: host:port for the embedded one, or etcd://host:port,host:port,host:port[/prefix]
+    /// The registry: host:port for the embedded one, or etcd://host:port,host:port,host:port[/prefix]. Write a member as ZONE=host:port, and the nodes of that zone use it
     #[arg(long, value_name = "LOCATION")]
     registry: Location,
 }
@@ -232,6 +232,10 @@ pub struct RegistryArgs {
 impl RegistryArgs {
     pub fn connect(&self, env: &Env) -> Registry {
         self.registry.connect(env)
+    }
+
+    pub fn connect_from(&self, env: &Env, zone: Option<&Zone>) -> Registry {
+        self.registry.connect_from(env, zone)
     }
 }
 

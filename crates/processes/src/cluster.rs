@@ -97,7 +97,9 @@ impl Plan {
         let launcher = Launcher {
             binary: self.binary,
             folder: self.folder,
-            registry: etcd.as_ref().map_or_else(|| of(Role::Registry), Etcd::location),
+            registry: etcd
+                .as_ref()
+                .map_or_else(|| of(Role::Registry), |it| Etcd::location_of(&it.addresses(), self.zones)),
             long_term: self.long_term.unwrap_or_else(|| format!("file-store://{}", of(Role::FileStore))),
             flags: self.flags,
             zones: self.zones,

@@ -11,6 +11,7 @@ use anabranch_model::Address;
 use anabranch_tls::{CA_FILE, CERTIFICATE_FILE, KEY_FILE};
 use anyhow::{Context, Result, bail};
 
+use crate::node::zone_of;
 use crate::{Node, Port, Process, Role, wait_for};
 
 const ASK_WITHIN: Duration = Duration::from_secs(1);
@@ -36,6 +37,12 @@ struct Ports {
 
 impl Etcd {
     pub const MEMBERS: usize = 3;
+
+    /// The variables that a deployment gives etcd.
+    pub fn settings() -> impl Iterator<Item = (&'static str, &'static str)> {
+        let lines = include_str!("../../../deploy/etcd.env").lines();
+        lines.filter(|it| !it.starts_with('#')).filter_map(|it| it.split_once('='))
+    }
 
     /// Keeps data and logs in `folder`, and returns once there is a leader.
     pub fn start(folder: &Path) -> Result<Self> {
@@ -111,11 +118,7 @@ impl Etcd {
             }
             command.arg(format!("{side}client-cert-auth"));
         }
-        // Without the first, history fills etcd's quota. Without the second, a returning member forces an election.
-        command.args(["--auto-compaction-retention=10m", "--pre-vote=true"]);
-        // Its requests are few and small, and more threads would only spend CPU on waking each other.
-        // Its log is synced for each, and the database behind that need not be.
-        command.env("GOMAXPROCS", "1").arg("--backend-batch-interval=1s");
+        command.envs(Self::settings());
         command.arg(format!("--listen-metrics-urls=http://{metrics}"));
         command.stdout(output.try_clone()?).stderr(output);
         Ok(command)
@@ -189,7 +192,16 @@ impl Etcd {
 
     /// What to pass as `--registry`.
     pub fn location(&self) -> String {
-        format!("etcd://{}", self.addresses().iter().map(Address::as_str).collect::<Vec<_>>().join(","))
+        Self::location_of(&self.addresses(), 1)
+    }
+
+    /// With more than one zone, member i is in that of machine i.
+    pub fn location_of(members: &[Address], zones: usize) -> String {
+        let members = members.iter().enumerate().map(|(index, address)| match zone_of(index, zones) {
+            Some(zone) => format!("{zone}={address}"),
+            None => address.to_string(),
+        });
+        format!("etcd://{}", Vec::from_iter(members).join(","))
     }
 
     pub fn member(&mut self, index: usize) -> &mut Process {

@@ -128,7 +128,7 @@ impl Launcher {
                 "--registry",
                 &self.registry,
             ]);
-            command.args((self.zones > 1).then(|| format!("--zone=zone-{}", index % self.zones)));
+            command.args(zone_of(index, self.zones).map(|zone| format!("--zone={zone}")));
         }
         if role == Role::Host {
             command.args(["--long-term", &self.long_term]);
@@ -209,4 +209,8 @@ impl Node {
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(LAST_WORDS_LINES)..].join("\n")
     }
+}
+
+pub(crate) fn zone_of(machine: usize, zones: usize) -> Option<String> {
+    (zones > 1).then(|| format!("zone-{}", machine % zones))
 }

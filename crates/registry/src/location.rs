@@ -3,7 +3,7 @@
 use std::str::FromStr;
 use std::sync::Arc;
 
-use anabranch_model::{Address, Error, Result};
+use anabranch_model::{Address, Error, Result, Zone};
 use anabranch_platform::Env;
 
 use crate::{Backend, Registry, embedded, etcd};
@@ -15,19 +15,36 @@ pub enum Location {
     /// `host:port`.
     Embedded(Address),
     /// `etcd://host:port,host:port,host:port[/prefix]`. Clusters can share an etcd if their prefixes differ.
-    Etcd { members: Vec<Address>, prefix: String },
+    /// A member that is written `zone=host:port` is the one that the nodes of that zone use.
+    Etcd { members: Vec<(Option<Zone>, Address)>, prefix: String },
 }
 
 impl Location {
     /// Nothing is dialled until the registry is used.
     pub fn connect(&self, env: &Env) -> Registry {
-        Registry::new(env, self.backend(env))
+        self.connect_from(env, None)
+    }
+
+    /// As [`Location::connect`], for a node in `zone`.
+    pub fn connect_from(&self, env: &Env, zone: Option<&Zone>) -> Registry {
+        Registry::new(env, self.backend_from(env, zone))
     }
 
     pub fn backend(&self, env: &Env) -> Arc<dyn Backend> {
+        self.backend_from(env, None)
+    }
+
+    pub fn backend_from(&self, env: &Env, zone: Option<&Zone>) -> Arc<dyn Backend> {
         match self {
             Self::Embedded(address) => Arc::new(embedded::Client::new(env, address.clone())),
-            Self::Etcd { members, prefix } => Arc::new(etcd::Client::new(env, members, prefix)),
+            Self::Etcd { members, prefix } => {
+                let addresses = Vec::from_iter(members.iter().map(|(_, address)| address.clone()));
+                let near = Vec::from_iter(
+                    (0..members.len()).filter(|it| zone.is_some() && members[*it].0.as_ref() == zone),
+                );
+                let home = (!near.is_empty()).then(|| near[env.random() as usize % near.len()]);
+                Arc::new(etcd::Client::new(env, &addresses, home, prefix))
+            }
         }
     }
 }
@@ -53,8 +70,12 @@ impl FromStr for Location {
                  a cluster with a shorter prefix"
             )));
         }
+        let member = |text: &str| match text.split_once('=') {
+            Some((zone, address)) => Ok((Some(zone.trim().parse()?), address.trim().parse()?)),
+            None => Ok((None, text.trim().parse()?)),
+        };
         Ok(Self::Etcd {
-            members: members.split(',').map(|it| it.trim().parse()).collect::<Result<_>>()?,
+            members: members.split(',').map(member).collect::<Result<_>>()?,
             prefix: prefix.unwrap_or(DEFAULT_ETCD_PREFIX).into(),
         })
     }
@@ -66,10 +87,20 @@ mod tests {
 
     #[test]
     fn a_location_is_an_address_or_a_list_of_etcd_members() {
-        let members = vec!["a:1".parse().unwrap(), "[::1]:2".parse().unwrap()];
+        let members = vec![(None, "a:1".parse().unwrap()), ("z".parse().ok(), "[::1]:2".parse().unwrap())];
         assert_eq!("a:1".parse(), Ok(Location::Embedded("a:1".parse().unwrap())));
-        assert_eq!("etcd://a:1,[::1]:2/x/y/".parse(), Ok(Location::Etcd { members, prefix: "x/y".into() }));
-        for bad in ["", "a", "a:1,b:2", "http://a:1", "etcd://", "etcd://a:1,", "etcd://a b:1"] {
+        assert_eq!("etcd://a:1,z=[::1]:2/x/y/".parse(), Ok(Location::Etcd { members, prefix: "x/y".into() }));
+        for bad in [
+            "",
+            "a",
+            "a:1,b:2",
+            "http://a:1",
+            "etcd://",
+            "etcd://a:1,",
+            "etcd://a b:1",
+            "etcd://=a:1",
+            "etcd://z=",
+        ] {
             assert!(bad.parse::<Location>().is_err(), "{bad}");
         }
     }

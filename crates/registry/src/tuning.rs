@@ -14,7 +14,7 @@ pub const PING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// An answer is late once it has taken twice as long as is usual, within these bounds. The lower is many times a write's
 /// time, and small beside a failover. The upper leaves time to try another member within [`REQUEST_TIMEOUT`].
-pub const LATE_AFTER: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
+pub const LATE_AFTER: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(2));
 
 /// etcd can drop a proposal in silence with no change of leader. So a request is sent again when it is this many times
 /// late, though nothing has shown it to be lost.
@@ -24,7 +24,7 @@ pub const RESEND_FACTOR: u32 = 4;
 pub const STAY_MARGIN: Duration = Duration::from_millis(50);
 
 /// After a search that has found nothing better, the next waits this long, and then twice as long each time.
-pub const SEARCH_PAUSE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(4));
+pub const SEARCH_PAUSE: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(4));
 
 /// While etcd refuses writes, or all requests, until an operator acts, a process tries one of them this often.
 pub const REFUSAL_PAUSE: Duration = Duration::from_secs(2);

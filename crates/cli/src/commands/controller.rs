@@ -80,7 +80,10 @@ pub fn run(settings: &Settings) -> Result<()> {
         anabranch_memory::headroom::keep_under_load(&env, &[anabranch_platform::Timing::Commit]);
         let listener = settings.node.listen(&env).await?;
         let node = settings.logs.owner_at(settings.node.advertised(&*listener)?)?;
-        let registry = settings.registry.connect(&env).for_node(ServerRole::Controller, &node.name);
+        let registry = settings
+            .registry
+            .connect_from(&env, node.zone.as_ref())
+            .for_node(ServerRole::Controller, &node.name);
         let _access_log = env.spawn(registry.clone().log_direct_commands());
         let lookout = Lookout::new(&env, registry.clone());
         settings

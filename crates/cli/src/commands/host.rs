@@ -113,7 +113,8 @@ pub fn run(settings: &Settings) -> Result<()> {
         let storage = settings.long_term.connect_despite_outage(&env).await?;
         let listener = settings.node.listen(&env).await?;
         let node = settings.logs.owner_at(settings.node.advertised(&*listener)?)?;
-        let registry = settings.registry.connect(&env).for_node(ServerRole::Host, &node.name);
+        let registry =
+            settings.registry.connect_from(&env, node.zone.as_ref()).for_node(ServerRole::Host, &node.name);
         let routes = api::routes(&env, node.address.clone(), &registry).merge(monitor::routes(&env, None));
         settings.node.serve_http(&env, Some(&registry), routes).await?;
         crate::compactor::start(&node, settings.node.certs().cloned(), memory_bytes)?;

@@ -69,7 +69,10 @@ pub fn run(settings: &Settings) -> Result<()> {
             file_bytes: settings.journal_file_size,
             least_files: anabranch_log_server::Settings::LEAST_FILES,
         };
-        let registry = settings.registry.connect(&env).for_node(ServerRole::LogServer, &settings.name);
+        let registry = settings
+            .registry
+            .connect_from(&env, settings.zone.as_ref())
+            .for_node(ServerRole::LogServer, &settings.name);
         settings.node.serve_http(&env, Some(&registry), monitor::routes(&env, None)).await?;
         // Whoever starts servers one after another must get on to those that this one waits for.
         let (announced, address) = (Once::new(), listener.address());

@@ -60,6 +60,28 @@ async fn writes_and_watches_go_on_when_a_member_is_frozen() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_process_uses_the_member_in_its_zone_whenever_that_serves() {
+    let test = async |deployment: &mut Deployment| {
+        let env = &deployment.env.clone();
+        let location: Location = Etcd::location_of(&deployment.cluster().addresses(), 3).parse().unwrap();
+        let backends = [(); 8].map(|()| location.backend_from(env, "zone-0".parse().ok().as_ref()));
+        deployment.cluster().member(0).kill().unwrap();
+        for backend in &backends {
+            set(env, &**backend, "key", Some("away")).await;
+        }
+        let others = backends.each_ref().map(|it| it.begun_incarnations());
+        deployment.cluster().member(0).restart().unwrap();
+        for (backend, others) in backends.iter().zip(others) {
+            let is_home = |it| !others.contains(&it) && backend.begun_incarnations()[0] == it;
+            while !backend.serving_incarnation().await.unwrap().is_some_and(is_home) {
+                env.sleep(Duration::from_millis(100)).await;
+            }
+        }
+    };
+    Deployment::etcd().within_reason(test).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_member_without_a_quorum_answers_no_reads_and_ends_its_watches() {
     let test = async |deployment: &mut Deployment| {
         let (env, backend) = (&deployment.env.clone(), &*deployment.connect());

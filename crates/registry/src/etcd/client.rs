@@ -37,9 +37,10 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(env: &Env, members: &[Address], prefix: &str) -> Self {
+    /// `home` is the place among `members` of the one in this process's zone.
+    pub fn new(env: &Env, members: &[Address], home: Option<usize>, prefix: &str) -> Self {
         let absent_key = Range::one(format!("/{prefix}/{KEPT}/").into());
-        Self { members: Members::new(env, members, absent_key), prefix: prefix.into() }
+        Self { members: Members::new(env, members, home, absent_key), prefix: prefix.into() }
     }
 
     async fn read(&self, range: Range) -> Result<Listing<Bytes>> {

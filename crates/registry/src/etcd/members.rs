@@ -32,8 +32,8 @@ pub struct Members {
 }
 
 impl Members {
-    pub fn new(env: &Env, addresses: &[Address], absent_key: Range) -> Self {
-        let router = Arc::new(Router::new(env, addresses, absent_key));
+    pub fn new(env: &Env, addresses: &[Address], home: Option<usize>, absent_key: Range) -> Self {
+        let router = Arc::new(Router::new(env, addresses, home, absent_key));
         Self { router, routing: OnceLock::new(), failures: Mutex::default() }
     }
 

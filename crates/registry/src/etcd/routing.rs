@@ -4,6 +4,9 @@
 //! all the members at once, while new requests wait. So trouble costs etcd a few small reads for each process, however
 //! many requests that has waiting. The member in use is kept unless another is clearly quicker.
 //!
+//! A process prefers the member in its own zone, if it knows which that is. The loss of another zone then costs it only etcd's
+//! election, and no search, session or watch.
+//!
 //! A process that names members as they advertise themselves also connects to those that it was not told of. So a member
 //! that is replaced at a new address counts without a restart of every node.
 
@@ -32,6 +35,8 @@ use crate::{Incarnation, MemberId, Membership, RegistryFault, RegistryFaultKind,
 
 pub struct Router {
     pub env: Env,
+    /// The member in this process's zone.
+    home: Option<usize>,
     absent_key: Range,
     /// The cheapest request that only a member in touch with a quorum can answer.
     pub probe: Txn,
@@ -56,11 +61,12 @@ struct Pace {
 }
 
 impl Router {
-    pub fn new(env: &Env, addresses: &[Address], absent_key: Range) -> Self {
+    pub fn new(env: &Env, addresses: &[Address], home: Option<usize>, absent_key: Range) -> Self {
         assert!(!addresses.is_empty(), "etcd has members");
         let members = addresses.iter().cloned().map(Member::at).collect();
         Self {
             env: env.clone(),
+            home,
             probe: Txn::reading([absent_key.clone()]),
             absent_key,
             state: watch::Sender::new(State {
@@ -339,8 +345,8 @@ impl Router {
 
     async fn keep_routed(&self) -> Infallible {
         let members = self.state.borrow().named;
-        // Processes spread over the members.
-        let mut route = self.search(self.env.random() as usize % members).await;
+        // Other processes spread over the members.
+        let mut route = self.search(self.home.unwrap_or(self.env.random() as usize % members)).await;
         let (mut pauses, mut pause) = (Backoff::new(SEARCH_PAUSE.0, SEARCH_PAUSE.1), Duration::ZERO);
         loop {
             let found = self.env.now();
@@ -355,11 +361,13 @@ impl Router {
                 () = self.wait_for(|it| (!it.is_usable(route.member, &route.connection)).then_some(())) => {}
                 () = suspected => {}
                 () = self.keep_alive(&route) => {}
+                () = self.await_home(&route) => {}
             }
-            if self.env.now() > found + 2 * SEARCH_PAUSE.1 {
+            // Only a search that follows at once is a repeat. Or a late answer now and then would delay the one that matters.
+            if self.env.now() > found + 2 * pause.max(SEARCH_PAUSE.0 * 4) {
                 pauses.reset();
             }
-            let next = self.search(route.member).await;
+            let next = self.search(self.home.unwrap_or(route.member)).await;
             let is_same = (next.session, next.term) == (route.session, route.term);
             (route, pause) = (next, if is_same { pauses.next_pause(&self.env) } else { Duration::ZERO });
         }
@@ -376,6 +384,20 @@ impl Router {
                     Some(Ok(_)) => self.pace.lock().last_answer = self.env.now(),
                     Some(Err(_)) | None => return,
                 }
+            }
+        }
+    }
+
+    /// Returns when the member in this zone is not in use, and answers promptly. No request waits for these probes.
+    async fn await_home(&self, route: &Route) {
+        let Some(home) = self.home.filter(|it| *it != route.member) else {
+            return std::future::pending().await;
+        };
+        loop {
+            self.env.sleep_roughly(KEEP_ALIVE).await;
+            let connection = self.wait_for(|it| it.usable(home).cloned()).await;
+            if let Some(Ok(_)) = self.env.timeout(STAY_MARGIN, connection.run(&self.probe)).await {
+                return;
             }
         }
     }

@@ -130,7 +130,7 @@ impl Site {
             folder: folder.into(),
             registry: match registry {
                 Registry::Embedded => registries[0].to_string(),
-                Registry::Etcd => format!("etcd://{}", list(&registries[..Etcd::MEMBERS])),
+                Registry::Etcd => Etcd::location_of(&registries[..Etcd::MEMBERS], workload.zones as usize),
             },
             long_term: format!("file-store://{}", list(&machines.all(place(Role::FileStore))?)),
             flags,
