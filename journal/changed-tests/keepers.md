@@ -50,6 +50,7 @@ Their assertions are the same.
 - The log servers of a whole copy, in `running_copy` and the scenario `copies`, start with `moved_from`, as [the runbook now says](../bugs/1600-snapshots-take-running-servers-names.md#bug-1601). Their assertions are the same.
 - In the scenario `restore`, a write to the registry that is still held up when its site is destroyed is now dropped. It used to land in the next site's new registry, which has the same simulated address. At seed 75 a lost cluster's manifest so reached another cluster, whose container took it for a later owner's and deleted no objects. No real write can do that, since it is bound to a connection that ended with its etcd. Late writes within a site are as they were.
 - `anabranch-processes` starts etcd with `deploy/etcd.env`, so real-process tests now have its short election. The audit keeps etcd's default.
+- Three tests require a wait after servers return that may have old disks: `new_servers_replace_two_absent_ones…`, `a_takeover_after_an_outage_of_the_registry…` and `a_takeover_on_restarted_servers…`. Those servers' machines now lose power before they start, since [a restart of only the process](../bugs/1903-two-killed-servers-wait-for-the-third.md) shows that its disk is not old. The assertions are the same.
 
 ## Removed
 

@@ -130,8 +130,9 @@ pub async fn boot(
     let earlier_mark = stored;
     let confirmed = ConfirmedMarks { own: noted.mark.number, total: marks.total() };
     let mark_file = MarkFile::allocate(&*disk).await.map_err(disk_failed)?;
-    let (keeper_files, kept) = keeper_files.into_files(disk.clone(), keeper_bytes);
-    let keeper = (Keeper::new(settings.name.clone(), noted.mark.identity.boot, kept), keeper_files);
+    let (kept, keeper_files) =
+        keeper_files.resume(disk.clone(), keeper_bytes, settings.name.clone(), noted.mark.identity.boot);
+    let keeper = (Keeper::new(kept), keeper_files);
 
     let Recovered { mut journal, index, damaged, .. } = recovered;
     gather_free_files(&folder, &mut journal, max_files).await.map_err(disk_failed)?;

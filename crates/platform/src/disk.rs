@@ -6,7 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::AlignedBuffer;
+use crate::{AlignedBuffer, Memo};
 
 #[async_trait]
 pub trait Disk: Send + Sync + 'static {
@@ -16,6 +16,12 @@ pub trait Disk: Send + Sync + 'static {
     /// Tells the folder from one into which its files have been copied. A copy of a whole file system has the same.
     /// It is settled only once a file has been made, since an overlay file system then makes the folder anew.
     async fn identity(&self) -> io::Result<u64>;
+
+    /// What this folder's processes have last noted since the machine booted, or else zeros. It is not on the disk, so it does
+    /// not go back when that does. On a machine that has no place for it, it is always zeros.
+    fn memo(&self) -> Memo;
+
+    fn set_memo(&self, memo: Memo) -> io::Result<()>;
 
     /// The files' names, in order.
     async fn list(&self) -> io::Result<Vec<String>>;

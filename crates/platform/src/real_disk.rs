@@ -16,8 +16,9 @@ use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
 use crate::buffer::ALIGNMENT_BYTES;
+use crate::memo::MemoFile;
 use crate::standby_thread::block_briefly;
-use crate::{AlignedBuffer, Disk, DiskFile};
+use crate::{AlignedBuffer, Disk, DiskFile, Memo};
 
 /// A larger write takes long enough that the next is better received meanwhile, and has bytes enough to pay for a thread.
 const MAX_BRIEF_WRITE_BYTES: usize = 2 << 20;
@@ -29,6 +30,7 @@ struct Folder {
     /// Holds the lock, which the system releases however the process ends.
     handle: File,
     is_writable: bool,
+    memo: Option<MemoFile>,
     /// Each file as it was when it was last opened.
     opened: Mutex<BTreeMap<PathBuf, Metadata>>,
 }
@@ -69,7 +71,10 @@ impl RealDisk {
             ),
             TryLockError::Error(error) => error,
         })?;
-        Ok(Self(Arc::new(Folder { path, handle, is_writable, opened: Mutex::default() })))
+        let warn =
+            |error: &_| tracing::info!(%error, "a restart of this process will count as one of its machine");
+        let memo = is_writable.then(|| MemoFile::open(&path).inspect_err(warn).ok()).flatten();
+        Ok(Self(Arc::new(Folder { path, handle, is_writable, memo, opened: Mutex::default() })))
     }
 
     fn path_to_change(&self, name: &str) -> io::Result<PathBuf> {
@@ -95,6 +100,14 @@ impl Disk for RealDisk {
         let found = on_thread(&self.0, |folder| folder.handle.metadata()).await?;
         let born = found.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
         Ok(born.filter(|it| !it.is_zero()).map_or(found.ino(), |it| it.as_nanos() as u64))
+    }
+
+    fn memo(&self) -> Memo {
+        self.0.memo.as_ref().and_then(|it| it.read().ok()).unwrap_or_default()
+    }
+
+    fn set_memo(&self, memo: Memo) -> io::Result<()> {
+        self.0.memo.as_ref().map_or(Ok(()), |it| it.write(memo))
     }
 
     async fn list(&self) -> io::Result<Vec<String>> {

@@ -18,7 +18,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_platform::{AlignedBuffer, Disk, DiskFile};
+use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Memo};
 use async_trait::async_trait;
 use bytes::Bytes;
 use fastrand::Rng;
@@ -32,6 +32,7 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub(crate) struct DiskState {
     files: BTreeMap<String, FileState>,
+    memo: Memo,
     capacity_bytes: Option<u64>,
     write_delay: Duration,
     stalled: bool,
@@ -44,6 +45,7 @@ pub(crate) struct DiskState {
 impl DiskState {
     pub fn lose_power(&mut self, rng: &mut Rng) {
         self.files.values_mut().for_each(|file| file.lose_power(rng));
+        self.memo = Memo::default();
     }
 
     fn used_bytes(&self) -> u64 {
@@ -204,6 +206,15 @@ impl Disk for SimulatedDisk {
 
     async fn identity(&self) -> io::Result<u64> {
         Ok(self.0.id.0 as u64)
+    }
+
+    fn memo(&self) -> Memo {
+        self.with(|disk, _| disk.memo)
+    }
+
+    fn set_memo(&self, memo: Memo) -> io::Result<()> {
+        self.with(|disk, _| disk.memo = memo);
+        Ok(())
     }
 
     async fn list(&self) -> io::Result<Vec<String>> {

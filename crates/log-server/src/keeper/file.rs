@@ -8,15 +8,17 @@
 //! ```
 //!
 //! Damage looks like an old disk, which the protocol allows for, since a keeper that has restarted does not count.
+//! The exception is one that can show that it has forgotten nothing. Before any answer, the frame behind it is named in the
+//! disk's [memo](Disk::memo). A start that finds that frame on the disk goes on as the same keeper.
 
 use std::io;
 use std::sync::Arc;
 
 use anabranch_model::formats::KEEPER_FILE;
-use anabranch_model::{Checksum, Result, codec};
-use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Env};
+use anabranch_model::{BootId, Checksum, NodeName, Result, codec};
+use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Env, Memo};
 use anabranch_wire::calls::keepers::KeptLogs;
-use bytes::Buf;
+use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
 use super::state::{Contents, KeeperState};
@@ -32,7 +34,40 @@ const FILE_BYTES: (u64, u64) = (16 << 10, 4 << 20);
 #[derive(Serialize, Deserialize)]
 pub struct Frame {
     edition: u64,
+    id: FrameId,
+    /// The last frame whose contents this one adds to.
+    follows: FrameId,
     part: Part,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct FrameId {
+    boot: u64,
+    /// From 1.
+    number: u64,
+}
+
+/// The last frame that an answer may have rested on, and the boot by which the keeper then counted.
+struct Answered(FrameId, BootId);
+
+impl Answered {
+    fn encode(&self) -> Memo {
+        let mut memo = Memo::default();
+        let mut rest = &mut memo[..];
+        [self.0.boot, self.0.number, self.1.0].into_iter().for_each(|it| rest.put_u64_le(it));
+        memo
+    }
+
+    fn decode(memo: Memo) -> Option<Self> {
+        let mut rest = &memo[..];
+        let [boot, number, counted_as] = [(); 3].map(|()| rest.get_u64_le());
+        (number > 0).then_some(Self(FrameId { boot, number }, BootId(counted_as)))
+    }
+}
+
+pub struct EncodedFrame {
+    bytes: AlignedBuffer,
+    answered: Answered,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,6 +81,8 @@ enum Part {
 pub struct FoundKeeperFiles {
     pub contents: Contents,
     edition: u64,
+    /// The last frame, and the one before it. A crash may have come between the last and its memo.
+    last: [FrameId; 2],
     longest_bytes: u64,
 }
 
@@ -62,8 +99,8 @@ impl FoundKeeperFiles {
             found.longest_bytes = found.longest_bytes.max(file.bytes());
             let bytes =
                 read_patiently(env, &*file, name, 0, file.bytes() as usize).await.map_err(disk_failed)?;
-            if let Some((edition, contents)) = replay(&bytes)?.filter(|it| it.0 > found.edition) {
-                (found.edition, found.contents) = (edition, contents);
+            if let Some(later) = replay(&bytes)?.filter(|it| it.edition > found.edition) {
+                found = Self { longest_bytes: found.longest_bytes, ..later };
             }
         }
         Ok(found)
@@ -75,17 +112,22 @@ impl FoundKeeperFiles {
         (1 << share.ilog2()).max(self.longest_bytes)
     }
 
-    pub fn into_files(self, disk: Arc<dyn Disk>, bytes: u64) -> (KeeperFiles, Contents) {
+    pub fn resume(
+        self,
+        disk: Arc<dyn Disk>,
+        bytes: u64,
+        name: NodeName,
+        boot: BootId,
+    ) -> (KeeperState, KeeperFiles) {
+        let Self { contents, edition, last, .. } = self;
+        let remembered = Answered::decode(disk.memo()).filter(|it| last.contains(&it.0));
+        let earlier =
+            remembered.into_iter().flat_map(|Answered(frame, counted_as)| [BootId(frame.boot), counted_as]);
+        let state = KeeperState::new(name, boot, earlier.collect(), contents);
+        let (files, next) = (Vec::new(), FrameId { boot: boot.0, number: 1 });
         (
-            KeeperFiles {
-                disk,
-                files: Vec::new(),
-                bytes,
-                wanted_bytes: bytes,
-                edition: self.edition,
-                end: None,
-            },
-            self.contents,
+            state,
+            KeeperFiles { disk, files, bytes, wanted_bytes: bytes, edition, end: None, last: last[0], next },
         )
     }
 }
@@ -100,11 +142,20 @@ pub struct KeeperFiles {
     edition: u64,
     /// Of the edition's frames. A boot begins an edition of its own.
     end: Option<u64>,
+    last: FrameId,
+    next: FrameId,
 }
 
 impl KeeperFiles {
     /// Takes what is unsaved. The result must be [written](Self::write) before this is called again.
-    pub fn next_frame(&mut self, state: &mut KeeperState) -> AlignedBuffer {
+    pub fn next_frame(&mut self, state: &mut KeeperState) -> EncodedFrame {
+        EncodedFrame {
+            bytes: self.encode_unsaved(state),
+            answered: Answered(self.next, state.counted_boot()),
+        }
+    }
+
+    fn encode_unsaved(&mut self, state: &mut KeeperState) -> AlignedBuffer {
         let (unsaved, contents) = (state.take_unsaved(), state.contents());
         if let Some(end) = self.end.filter(|_| !unsaved.has_other_changes) {
             let logs = unsaved.logs.into_iter().map(|log| (log, contents.logs[&log].clone())).collect();
@@ -123,10 +174,10 @@ impl KeeperFiles {
     /// frame that does not fit cannot wait for that: the journal may be full until this very write lets a log be truncated.
     pub async fn make_room(
         &mut self,
-        frame: &AlignedBuffer,
+        frame: &EncodedFrame,
         take_room: impl Fn(u64) -> bool,
     ) -> io::Result<()> {
-        let needed = frame.len() as u64;
+        let needed = frame.bytes.len() as u64;
         if needed > self.bytes / 2 {
             self.wanted_bytes = self.wanted_bytes.max((2 * needed).next_power_of_two());
         }
@@ -140,30 +191,38 @@ impl KeeperFiles {
         Ok(())
     }
 
-    pub async fn write(&mut self, frame: AlignedBuffer) -> io::Result<()> {
+    pub async fn write(&mut self, EncodedFrame { bytes, answered }: EncodedFrame) -> io::Result<()> {
         let offset = self.end.expect("an edition has begun");
-        self.end = Some(offset + frame.len() as u64);
-        self.files[(self.edition % 2) as usize].write_synced(offset, frame).await.map(drop)
+        (self.end, self.last) = (Some(offset + bytes.len() as u64), self.next);
+        self.next.number += 1;
+        self.files[(self.edition % 2) as usize].write_synced(offset, bytes).await?;
+        self.disk.set_memo(answered.encode())
     }
 
     fn encode(&self, part: Part) -> AlignedBuffer {
-        let body = codec::encode_versioned(KEEPER_FILE.version, &Frame { edition: self.edition, part });
+        let body = codec::encode_versioned(
+            KEEPER_FILE.version,
+            &Frame { edition: self.edition, id: self.next, follows: self.last, part },
+        );
         let header = [Checksum::of(&body).0.to_le_bytes(), (body.len() as u32).to_le_bytes()];
         AlignedBuffer::padded(&[header.as_flattened(), &body].concat(), self.disk.block_bytes())
     }
 }
 
-/// Gives a file's edition and contents, unless its first frame is blank, torn or damaged.
-fn replay(mut bytes: &[u8]) -> Result<Option<(u64, Contents)>> {
-    let Some(Frame { edition, part: Part::Whole(mut contents) }) = next_frame(&mut bytes)? else {
+/// Gives what a file holds, unless its first frame is blank, torn or damaged.
+fn replay(mut bytes: &[u8]) -> Result<Option<FoundKeeperFiles>> {
+    let Some(Frame { edition, id, follows, part: Part::Whole(mut contents) }) = next_frame(&mut bytes)?
+    else {
         return Ok(None);
     };
-    while let Some(Frame { part: Part::Logs(logs), .. }) =
-        next_frame(&mut bytes)?.filter(|it| it.edition == edition)
+    let mut last = [id, follows];
+    while let Some(Frame { id, follows, part: Part::Logs(logs), .. }) =
+        next_frame(&mut bytes)?.filter(|it| it.follows == last[0])
     {
         logs.into_iter().for_each(|(log, kept)| contents.logs.entry(log).or_default().merge(kept));
+        last = [id, follows];
     }
-    Ok(Some((edition, contents)))
+    Ok(Some(FoundKeeperFiles { contents, edition, last, longest_bytes: 0 }))
 }
 
 /// The folder may have moved to a disk with other blocks, so a frame is looked for at each multiple of the header's size.

@@ -11,7 +11,6 @@ mod upkeep;
 use std::convert::Infallible;
 use std::io;
 
-use anabranch_model::{BootId, NodeName};
 use anabranch_platform::{Backoff, Env};
 use anabranch_wire::calls::keepers::{GetKeeperStatus, KeeperStatus};
 use parking_lot::Mutex;
@@ -20,7 +19,6 @@ use tokio::sync::{Notify, watch};
 #[cfg(test)]
 pub use self::file::{FILE_NAMES, Frame};
 pub use self::file::{FoundKeeperFiles, KeeperFiles};
-use self::state::Contents;
 pub use self::state::KeeperState;
 pub use self::upkeep::Upkeep;
 use crate::tuning::DISK_CHECK_TIMEOUT;
@@ -37,10 +35,9 @@ pub struct Keeper {
 }
 
 impl Keeper {
-    pub fn new(name: NodeName, boot: BootId, contents: Contents) -> Self {
-        let state = Mutex::new(KeeperState::new(name, boot, contents));
+    pub fn new(state: KeeperState) -> Self {
         Self {
-            state,
+            state: Mutex::new(state),
             has_unsaved: Notify::new(),
             saved: watch::Sender::new(0),
             installed: Notify::new(),

@@ -27,6 +27,8 @@ pub struct Unsaved {
 pub struct KeeperState {
     name: NodeName,
     boot: BootId,
+    /// The boots of which this one is known to remember every answer.
+    earlier_boots: Vec<BootId>,
     contents: Contents,
     unsaved: Unsaved,
     changes: u64,
@@ -34,12 +36,26 @@ pub struct KeeperState {
 }
 
 impl KeeperState {
-    pub fn new(name: NodeName, boot: BootId, contents: Contents) -> Self {
-        Self { name, boot, contents, unsaved: Unsaved::default(), changes: 0, silent: BTreeSet::new() }
+    pub fn new(name: NodeName, boot: BootId, earlier_boots: Vec<BootId>, contents: Contents) -> Self {
+        Self {
+            name,
+            boot,
+            earlier_boots,
+            contents,
+            unsaved: Unsaved::default(),
+            changes: 0,
+            silent: BTreeSet::new(),
+        }
     }
 
     pub fn contents(&self) -> &Contents {
         &self.contents
+    }
+
+    /// The boot that its set names, if it can stand for that. Otherwise its own.
+    pub fn counted_boot(&self) -> BootId {
+        let named = self.contents.set.as_ref().and_then(|it| it.members.get(&self.name));
+        named.copied().filter(|it| self.earlier_boots.contains(it)).unwrap_or(self.boot)
     }
 
     /// How many there have been. An answer waits until the disk has as many.
@@ -54,15 +70,16 @@ impl KeeperState {
     pub fn status(&self) -> KeeperStatus {
         let Contents { set, promised, accepted, .. } = &self.contents;
         let (set, is_sealed, silent) = (set.clone(), accepted.is_some(), self.silent.clone());
-        KeeperStatus { boot: self.boot, set, promised: *promised, is_sealed, silent }
+        KeeperStatus { boot: self.counted_boot(), set, promised: *promised, is_sealed, silent }
     }
 
     pub fn keep(&mut self, KeepLog { set, log, kept }: KeepLog) -> Kept {
+        let boot = self.counted_boot();
         let Contents { set: own, accepted, logs, .. } = &mut self.contents;
         if let Some(later) = own.as_ref().filter(|own| own.number > set) {
             return Kept::Moved(later.clone());
         }
-        let counts = own.as_ref().is_some_and(|own| own.number == set && own.names(&self.name, self.boot));
+        let counts = own.as_ref().is_some_and(|own| own.number == set && own.names(&self.name, boot));
         if !counts || accepted.is_some() {
             return Kept::DoesNotCount;
         }
@@ -88,7 +105,7 @@ impl KeeperState {
             (contents.accepted, logs) = (Some((ballot, successor)), contents.logs.clone());
         }
         self.note_change();
-        Some(Vote { boot: self.boot, accepted: self.contents.accepted.clone(), logs })
+        Some(Vote { boot: self.counted_boot(), accepted: self.contents.accepted.clone(), logs })
     }
 
     pub fn install(&mut self, InstallKeepers { set, logs }: InstallKeepers) {
@@ -120,7 +137,15 @@ mod tests {
     fn keeper() -> (KeeperState, KeeperSet) {
         let name: NodeName = "a".parse().unwrap();
         let set = KeeperSet { number: SetNumber::default(), members: [(name.clone(), BootId(1))].into() };
-        (KeeperState::new(name, BootId(1), Contents { set: Some(set.clone()), ..Contents::default() }), set)
+        (
+            KeeperState::new(
+                name,
+                BootId(1),
+                Vec::new(),
+                Contents { set: Some(set.clone()), ..Contents::default() },
+            ),
+            set,
+        )
     }
 
     fn write(epoch: u64, writes: u64) -> KeepLog {

@@ -27,7 +27,7 @@ impl fmt::Display for SetNumber {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeeperSet {
     pub number: SetNumber,
-    /// Each counts only in this boot, since any later one may have an old or empty disk.
+    /// Each counts only in this boot, since any later one may have an old or empty disk. One that can show otherwise stands for it.
     pub members: BTreeMap<NodeName, BootId>,
 }
 

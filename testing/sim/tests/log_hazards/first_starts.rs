@@ -3,7 +3,7 @@
 use anabranch_ledger::{Log, LogSettings};
 use anabranch_world::World;
 
-use crate::log_hazards::scene::{Scene, append};
+use crate::log_hazards::scene::{Scene, append, restart};
 use crate::rig::SECOND;
 
 async fn begin_log(scene: &Scene, copies: usize) -> Log {
@@ -72,7 +72,7 @@ fn new_servers_replace_two_absent_ones_once_each_has_returned_or_is_declared_los
             assert!(world.env().timeout(30 * SECOND, &mut appended).await.is_none());
             if one_returns {
                 // It may have made a majority with the other, and have returned with an old disk.
-                absent[0].start();
+                restart(absent[0]);
                 world.sleep(10 * SECOND).await;
                 assert!(scene.cluster.keeper_set().await.is_first());
                 scene.cluster.declare_lost(absent[1]).await.unwrap();

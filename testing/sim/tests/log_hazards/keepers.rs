@@ -68,6 +68,32 @@ fn a_record_that_the_registry_has_lost_outlasts_a_power_cut_of_most_keepers_with
     });
 }
 
+#[test]
+fn keepers_whose_processes_have_restarted_count_unless_their_disks_have_gone_back() {
+    for is_old in [false, true] {
+        World::run(0, async |world| {
+            let scene = Scene::start(&world, 10).await;
+            let (client, keepers) = (scene.client("owner").await, scene.cluster.keepers().await);
+            client.avoid(keepers.iter().map(|it| it.name()).collect());
+            drop(scene.own(&client, 1).await);
+            let (old, (back, away)) = (keepers[0].node.disk().copy(), keepers.split_at(3));
+            back[1..].iter().for_each(|it| world.cut(&it.node, &world.node("owner")));
+            write_what_only_keepers_know(&scene, &client).await;
+            keepers.iter().for_each(|it| it.crash());
+            world.heal();
+            if is_old {
+                keepers[0].node.disk().restore(&old);
+            }
+            back.iter().for_each(|it| it.start());
+            if is_old {
+                scene.require_wait_for_keepers(&client, 4, &Vec::from_iter(away)).await;
+                away.iter().for_each(|it| it.start());
+            }
+            assert_eq!(contents(&scene.own(&client, 5).await).await, ["first", "second"]);
+        });
+    }
+}
+
 /// There are enough records to fill a keeper's file several times.
 #[test]
 fn a_record_that_the_registry_has_lost_is_found_after_every_keeper_restarts() {

@@ -11,7 +11,7 @@ use anabranch_sim::Process;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::{Impairment, World};
 
-use crate::log_hazards::scene::{LOG, Moment, Scene, append, contents, with_early_backups};
+use crate::log_hazards::scene::{self, LOG, Moment, Scene, append, contents, with_early_backups};
 use crate::rig::{AGES, Rig, SECOND};
 
 /// The runbook's cure must work, though some servers have run on the stale registry.
@@ -205,7 +205,7 @@ fn a_takeover_after_an_outage_of_the_registry_waits_for_other_servers_only_if_th
                 );
             } else {
                 scene.require_wait_for_keepers(&successor, 2, &others).await;
-                others[..2].iter().for_each(|server| server.start());
+                others[..2].iter().for_each(|server| scene::restart(server));
                 // Those may have made a majority with the third, and have returned with old disks.
                 scene.require_wait_for_keepers(&successor, 3, &others[2..]).await;
             }
@@ -227,7 +227,7 @@ fn a_takeover_on_restarted_servers_waits_until_all_others_but_one_answer_or_are_
         let servers = scene.cluster.log_servers.iter();
         servers.clone().for_each(|server| server.crash());
         let (members, others): (Vec<_>, Vec<_>) = servers.partition(|it| members.contains(&it.name()));
-        members.iter().chain(&others[..1]).for_each(|server| server.start());
+        members.iter().chain(&others[..1]).for_each(|server| scene::restart(server));
 
         let successor = scene.client("successor").await;
         let why = scene.take_over(&successor, 2, 60 * SECOND).await.err().unwrap();
