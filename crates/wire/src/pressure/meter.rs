@@ -112,6 +112,9 @@ impl LoadMeter {
     }
 
     pub fn tick(&mut self, work: Work, now: Instant) {
+        if self.observers.values().filter(|it| it.delay(now) <= TOLERATED_DELAY).count() >= PROMPT_OBSERVERS {
+            self.observers.retain(|_, it| it.gap(now).is_none());
+        }
         let mut delays = Vec::from_iter(self.observers.values().map(|it| it.delay(now)));
         delays.sort_unstable();
         let [least_delay, delay] =

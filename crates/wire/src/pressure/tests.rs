@@ -86,6 +86,16 @@ fn no_delay_is_held_against_a_flooded_node_by_an_observer_that_did_not_know_it_b
     assert!(is_always(true, &host.run_with_observers(3, 600 * SECOND, FLOOD, FLOODED_MS)));
 }
 
+/// As while hosts join, each of which changes the ring.
+#[test]
+fn observers_that_have_been_replaced_do_not_keep_a_prompt_host_under_pressure() {
+    let mut host = Host::new(load(1500, 7), load(0, 0));
+    for first_observer in [3, 6, 9] {
+        host.run_with_observers(first_observer, 2 * TICK, load(1500, 7), PROMPT);
+    }
+    assert!(host.run_with_observers(9, 40 * SECOND, load(1500, 7), PROMPT).iter().all(Option::is_none));
+}
+
 #[test]
 fn a_flood_of_few_and_costly_requests_is_an_overload_too() {
     let pressures = Host::new(load(1500, 7), load(0, 0)).run(600 * SECOND, load(1600, 25), FLOODED_MS);

@@ -14,6 +14,8 @@ pub const LONGEST_IDLE_PROBE_GAP: Duration = Duration::from_millis(560);
 pub const PROBES_AVERAGED: u32 = 4;
 /// This only bounds memory. A host has three observers, and a leader up to seven for each standby.
 pub const MOST_OBSERVERS: usize = 1024;
+/// A node that so many observers find prompt is not flooded, so any others that are silent have been replaced.
+pub const PROMPT_OBSERVERS: usize = 3;
 /// A few from each of the three peers that a host probes.
 pub const PEER_REPLIES_KEPT: usize = 9;
 
