@@ -49,7 +49,7 @@ pub const FORMER_HOSTS: usize = 8;
 pub const STALE_AFTER: Duration = Duration::from_secs(30);
 /// A congested network stretches the timeout by at most this, since reconnecting would only add to the congestion.
 pub const MAX_TIMEOUT_FACTOR: u32 = 8;
-/// Two hosts may be sick at once. So this many get a watch or a copy of a commit request, or are compared for lateness.
+/// Two hosts may be sick at once. So this many may get a watch or a copy of a commit request, or are compared for lateness.
 pub const HOSTS_CONSULTED: usize = 3;
 /// So many writes in a row must be lost before a host's datagrams go by a connection, at three times the packets.
 pub const DATAGRAM_TRIES: u32 = 3;
@@ -57,7 +57,9 @@ pub const DATAGRAM_TRIES: u32 = 3;
 pub const LONGEST_DATAGRAM_PROBE_PAUSE: Duration = Duration::from_secs(64);
 /// Two enquiries that are this far apart are not lost for the same passing reason.
 pub const ENQUIRY_SPACING: Duration = Duration::from_millis(150);
-/// A wait gets another watch each time it has lasted this much longer, so it has three before a frozen host is replaced.
+/// A wait that is longer than a failover gets a further watch, since more may have failed than a zone or two hosts.
+pub const FAILOVER_TAKES: Duration = Duration::from_millis(600);
+/// Without zones it gets a second after this, and so before two hosts that have frozen together are replaced.
 pub const FURTHER_WATCH_AFTER: Duration = Duration::from_millis(75);
 /// A client that always has watches replaces them about this far apart. Changes come in quick succession, and each uses all up.
 pub const WATCH_RENEWAL_SPACING: Duration = Duration::from_millis(150);

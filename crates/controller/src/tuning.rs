@@ -25,8 +25,16 @@ pub const LONGEST_OUTAGE_BY_OVERLOAD: Duration = Duration::from_secs(30);
 /// Once a host's reports have come on time for this long, its other connections have had time to recover from an overload.
 pub const STEADY_REPORTS_SPAN: Duration = Duration::from_secs(10);
 /// An overload keeps a container from returning to its preferred host for no longer than this. Bursts are over by then,
-/// and meanwhile its stand-in has twice the load.
+/// and meanwhile its stand-in has more than its share.
 pub const LONGEST_RETURN_DELAY: Duration = Duration::from_secs(30);
+/// One container in so many may be on its way home at once. A zone is then back in about four waves.
+pub const CONTAINERS_PER_HOMECOMING: usize = 12;
+/// With the settings in `deploy`, etcd has another leader well within this time.
+pub const REGISTRY_ELECTION_TAKES: Duration = Duration::from_secs(1);
+/// Going through all links, or all containers, costs in proportion to the hosts, and trouble has every host report at once.
+/// So the pause between two passes is this long for each host, and they take the same share of a core in any cluster.
+pub const JUDGEMENT_PAUSE_PER_HOST: Duration = Duration::from_micros(200);
+pub const PLACEMENT_PAUSE_PER_HOST: Duration = Duration::from_micros(100);
 /// Stray datagrams must not keep the thread.
 pub const BEACONS_PER_TURN: usize = 256;
 

@@ -45,6 +45,8 @@ pub const LEADER_WAITS_PER_OUTAGE: u32 = 6;
 pub const LONGEST_LEADER_WAIT: Duration = Duration::from_millis(900);
 /// A host that is in touch with the leader, or with any host that is, hears of a move this soon after it was fenced.
 pub const NEWS_OF_A_MOVE_WITHIN: Duration = Duration::from_millis(250);
+/// A client whose routes are one of so many versions can be told of a failover in short. A zone's loss makes a few.
+pub const ROUTE_VERSIONS_KEPT: usize = 8;
 /// News of a planned move is spread over this long. Every idle reader has three watches, and answering and renewing them
 /// all at once would fill each machine's queue just when the takeover needs a dozen round trips.
 pub const PLANNED_NEWS_SPREAD: Duration = Duration::from_millis(800);

@@ -44,6 +44,13 @@ fn changes() -> Changes {
         .dispensable("GetPending", "wait")
         .added("GetDrain", "wait")
         .dispensable("GetDrain", "wait")
+        .added("Routes", "hints")
+        .dispensable("Routes", "hints")
+        .added("HostRoute", "hints")
+        .dispensable("HostRoute", "hints")
+        .added("RouteChanges", "hints_digest")
+        .dispensable("RouteChanges", "hints_digest")
+        .added("RouteChanges", "at_stand_ins")
         // Only nodes send these.
         .ignores("Beacon")
         .added("CreateStream", "partitions")

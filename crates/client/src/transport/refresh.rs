@@ -110,6 +110,7 @@ impl Hosts {
     pub(super) fn learn_changes(self: &Arc<Self>, state: &mut State, version: u64, changes: &RouteChanges) {
         let (State { routing, health, peers, watches, search, routes_fetched_at, .. }, now) =
             (state, self.env.now());
+        let changes = &*routing.routes().spell_out(changes);
         if !routing.is_news(version, changes) {
             return;
         }

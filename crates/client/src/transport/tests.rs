@@ -1,6 +1,7 @@
 //! What a client does about one error or one late reply. Its hosts are stubs, so no other way out hides the rule.
 
 use anabranch_wire::calls::events::EventsCall;
+use anabranch_wire::routes::FailoverHints;
 use anabranch_wire::rpc::Server;
 use anabranch_world::World;
 
@@ -98,5 +99,21 @@ fn only_a_request_that_goes_straight_to_the_owner_has_the_routes_watched_by_a_co
                 );
             });
         }
+    }
+}
+
+#[test]
+fn a_late_request_leaves_one_watch_and_that_in_another_zone() {
+    for seed in 0..8 {
+        World::run(seed, async |world| {
+            let hosts = connect(&world, "relay").await;
+            let hints = [0, 0, 1].map(|zone| FailoverHints { zone: Some(zone), stands_in_for: Vec::new() });
+            let routes = hosts.fetch_routes().await.unwrap();
+            hosts.learn(&Routes { version: 2, hints: hints.into(), ..routes });
+            let route = hosts.route(Need::Owner(CONTAINER)).unwrap();
+            let reply = hosts.await_reply::<()>(&route, Wait::Expected(SECOND), std::future::pending());
+            assert!(hosts.env.timeout(SECOND / 2, reply).await.is_none());
+            assert_eq!([world.count(WATCHED_BY_CONNECTION), world.node("other").received().dials], [1, 1]);
+        });
     }
 }

@@ -1,8 +1,9 @@
 //! Has news of a move pushed to the client while any of its requests waits, so that none of them has to keep asking.
 //!
 //! The client leaves a *watch* at another host, which answers as soon as it has later routes. That is how it finds out
-//! that a host is frozen or cut off: the servers judge that sooner and better than its own timeouts can. A wait that goes
-//! on gets a second and a third watch, since the hosts that hold them may be frozen or cut off too.
+//! that a host is frozen or cut off: the servers judge that sooner and better than its own timeouts can. The watch must
+//! outlast whatever has struck the host that is awaited. One in another zone does. Without zones nothing says which hosts
+//! fail together, so a wait soon gets a second. Any further one is only for a wait that outlasts a failover.
 //!
 //! All requests share the watches. Each lasts as long as they have been needed so far, within limits. So a client that
 //! waits for an hour renews them seldom, and one that was late for a moment is soon sent no more news.
@@ -14,13 +15,15 @@ use anabranch_model::{Address, ClusterId};
 use anabranch_platform::Task;
 use anabranch_wire::calls::events::{LONGEST_WATCH, SHORTEST_WATCH, WatchRoutes};
 use anabranch_wire::datagram::{Datagram, WATCH_PADDING};
+use anabranch_wire::routes::RouteMap;
 use anabranch_wire::rpc::Peer;
 
 use super::budget::{Priority, Purpose, jittered};
 use super::routing::pick;
 use super::{Hosts, State};
 use crate::tuning::{
-    FURTHER_WATCH_AFTER, HOSTS_CONSULTED, LATE_FLOOR, PROBE_INTERVAL, SLOW_PING, WATCH_RENEWAL_SPACING,
+    FAILOVER_TAKES, FURTHER_WATCH_AFTER, HOSTS_CONSULTED, LATE_FLOOR, PROBE_INTERVAL, SLOW_PING,
+    WATCH_RENEWAL_SPACING,
 };
 
 /// A request's need for news.
@@ -71,6 +74,14 @@ impl Watch {
     fn serves(&self, connect: Connect) -> bool {
         !self.is_datagram || connect != Connect::ForGood
     }
+
+    fn would_tell(&self, Interest { suspect, connect, .. }: Interest, routes: &RouteMap) -> bool {
+        self.serves(connect) && !self.is_at_silent_host && may_outlast(&self.host, suspect, routes)
+    }
+}
+
+fn may_outlast(host: &Address, suspect: &Address, routes: &RouteMap) -> bool {
+    host != suspect && routes.are_in_different_zones(suspect, host) != Some(false)
 }
 
 impl Watches {
@@ -102,20 +113,24 @@ impl Watches {
     /// so many watches are replaced.
     fn enough_until(
         &mut self,
-        Interest { suspect, since, connect }: Interest,
+        interest @ Interest { suspect, since, connect }: Interest,
+        routes: &RouteMap,
         now: Instant,
     ) -> Option<Instant> {
         self.live.retain(|it| it.ends > now);
         let live = || self.live.iter().filter(|it| it.serves(connect));
-        let of_use = || live().filter(|it| !it.is_at_silent_host);
         let first_end = live().map(|it| it.ends).min();
-        if of_use().count() >= HOSTS_CONSULTED || live().count() >= 2 * HOSTS_CONSULTED {
-            return first_end;
-        }
-        let elsewhere = of_use().filter(|it| it.host != *suspect).count();
-        let due = Some(since + FURTHER_WATCH_AFTER * elsewhere as u32)
-            .max(self.next_at)
-            .filter(|due| *due > now)?;
+        let telling = || live().filter(|it| it.would_tell(interest, routes));
+        let has_zones = telling().any(|it| routes.are_in_different_zones(suspect, &it.host).is_some());
+        let are_enough = live().filter(|it| !it.is_at_silent_host).count() >= HOSTS_CONSULTED;
+        let wait = match telling().count() as u32 {
+            _ if live().count() >= 2 * HOSTS_CONSULTED => return first_end,
+            0 => Duration::ZERO,
+            1 if !has_zones => FURTHER_WATCH_AFTER,
+            _ if are_enough => return first_end,
+            count => FAILOVER_TAKES * (count - u32::from(!has_zones)),
+        };
+        let due = Some(since + wait).max(self.next_at).filter(|due| *due > now)?;
         Some(first_end.map_or(due, |end| end.min(due)))
     }
 
@@ -132,7 +147,7 @@ impl Hosts {
             return state.offline_until;
         }
         let (needed_for, Interest { suspect, connect, .. }) = (state.watches.on_needed(now), interest);
-        if let Some(due) = state.watches.enough_until(interest, now) {
+        if let Some(due) = state.watches.enough_until(interest, state.routing.routes(), now) {
             // A watch may be lost with its connection meanwhile.
             return due.min(now + PROBE_INTERVAL);
         }
@@ -141,7 +156,7 @@ impl Hosts {
         let Some(host) = state.choose_watcher(suspect, connect, has_datagrams, self.env.random()) else {
             return now + PROBE_INTERVAL;
         };
-        let would_tell = |it: &Watch| it.serves(connect) && !it.is_at_silent_host && it.host != *suspect;
+        let would_tell = |it: &Watch| it.would_tell(interest, state.routing.routes());
         // Every answer to a datagram brings later routes too, if only a little later.
         let would_hear = state.watches.live.iter().any(would_tell)
             || (connect != Connect::ForGood && state.is_served_elsewhere(suspect, now));
@@ -267,13 +282,16 @@ impl State {
         let is_at_hand = |host: &&Address| {
             is_connected(host) || (has_datagrams && self.health.cluster_by_datagram(host).is_some())
         };
+        let may_outlast = |host: &&Address| may_outlast(host, suspect, self.routing.routes());
         let others = self.routing.hosts().filter(|host| *host != suspect).filter(is_free);
-        let unconnected = others.clone().filter(|_| connect != Connect::Never);
-        pick(others.filter(is_at_hand), dice)
+        let apart = others.clone().filter(may_outlast);
+        let unconnected = apart.clone().filter(|_| connect != Connect::Never);
+        pick(apart.filter(is_at_hand), dice)
             .or_else(|| {
                 unconnected.clone().find(|host| self.watches.informant.as_ref() == Some(host)).cloned()
             })
             .or_else(|| pick(unconnected.clone().filter(is_sound), dice))
+            .or_else(|| pick(others.filter(is_at_hand), dice))
             .or_else(|| {
                 Some(suspect).filter(|_| !has_datagrams).filter(is_free).filter(is_connected).cloned()
             })

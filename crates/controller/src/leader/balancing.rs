@@ -71,9 +71,8 @@ impl Leader {
                 delays.insert(host, *delay);
             }
         }
-        // A reserved host has no segments to shed, and is a better successor than a full one even if it is a little slow.
-        self.hosts.spread.reserved = self.in_use_and_reserved().1;
-        for container in &self.hosts.spread.reserved {
+        // A reserved host has no segments to shed.
+        for container in &self.in_use_and_reserved().1 {
             delays.remove(&self.state().placement.seats[container].preferred_host);
         }
         for (host, share) in self.balancing.stragglers.step(&delays, self.now) {

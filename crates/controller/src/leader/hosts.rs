@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, NodeName};
+use anabranch_model::{ContainerId, NodeName, Zone};
 use anabranch_platform::Task;
 use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::health::{Component, Verdict};
@@ -14,17 +14,20 @@ use futures::future::join;
 use super::confirmation::{ControlGroup, Suspicion};
 use super::controllers::Controllers;
 use super::delays::DelayPublisher;
-use super::monitor::{Heard, Monitor, find_hosts, zones_of};
-use super::{ControllerContext, Event, Events, Leader};
+use super::monitor::{Heard, HostEvent, HostEvents, Monitor, find_hosts, zones_of};
+use super::{ControllerContext, Leader};
 use crate::policy::{ContainerPlacer, Health, HotContainers, Meter, Quarantine, SegmentPlacer};
-use crate::state::{Placement, PlacementChange, Record, State};
+use crate::state::{Placement, PlacementChange, Record, SeatChange, State};
+use crate::tuning::{JUDGEMENT_PAUSE_PER_HOST, PLACEMENT_PAUSE_PER_HOST};
 
 pub struct Hosts {
     pub placer: ContainerPlacer,
     pub health: Health,
     pub delays: DelayPublisher,
-    /// When its evidence was last gone through.
-    pub judged: Instant,
+    pub judgement: Pass,
+    placement: Pass,
+    /// Those that are to be declared down before containers are next placed.
+    condemned: BTreeSet<NodeName>,
     pub quarantine: Quarantine,
     pub hot_containers: HotContainers,
     pub lacks_an_owner: bool,
@@ -37,21 +40,41 @@ pub struct Hosts {
     heard: Heard,
     /// The containers that each host last said it serves.
     serving: BTreeMap<NodeName, Vec<ContainerId>>,
+    events: HostEvents,
     _finder: Task,
 }
 
+/// Work that goes through the whole cluster, and so is done once for all the news that asks for it meanwhile.
+#[derive(Default)]
+pub struct Pass {
+    pub is_wanted: bool,
+    last: Option<Instant>,
+}
+
+impl Pass {
+    pub fn begin(&mut self, now: Instant) {
+        *self = Self { is_wanted: false, last: Some(now) };
+    }
+
+    fn due(&self, pause: Duration, now: Instant) -> Option<Instant> {
+        self.is_wanted.then(|| self.last.map_or(now, |last| last + pause))
+    }
+}
+
 impl Hosts {
-    pub fn new(context: &ControllerContext, state: &State, events: &Events) -> Self {
+    pub fn new(context: &ControllerContext, state: &State, events: HostEvents) -> Self {
         let mut meter = Meter::new(&state.streams);
         meter.lag.backlogs = state.backlogs.clone();
         let mut quarantine = Quarantine::new(context.settings.settle_time);
         state.placement.sick.keys().for_each(|node| quarantine.record_unwell(node, context.env.now()));
-        let mut placer = ContainerPlacer::new(&context.settings, context.machine.clone(), context.env.now());
+        let mut placer = ContainerPlacer::new(&context.settings, context.env.now());
         placer.unheard_before = context.silent_witnesses.send_replace(BTreeSet::new());
         Self {
             health: Health::new(&context.settings),
             delays: DelayPublisher::default(),
-            judged: context.env.now(),
+            judgement: Pass::default(),
+            placement: Pass::default(),
+            condemned: BTreeSet::new(),
             quarantine,
             lacks_an_owner: false,
             serve_all: false,
@@ -64,20 +87,67 @@ impl Hosts {
             heard: Heard::default(),
             serving: BTreeMap::new(),
             _finder: context.env.spawn(find_hosts(context.clone(), events.clone())),
+            events,
         }
     }
 
-    pub fn is_in_lost_zone(&self, node: &Component, placement: &Placement) -> bool {
-        self.health.zones.is_in_lost_zone(node, |node| {
+    pub fn lost_zone(&self, placement: &Placement) -> Option<Zone> {
+        let is_silent = |node: &Component| {
             self.placer.suspects.contains(node)
                 || placement.sick.get(node) == Some(&Verdict::Silent)
                 || matches!(node, Component::Host(host) if placement.is_down(host))
-        })
+        };
+        self.health.zones.lost_zone(is_silent).cloned()
+    }
+
+    pub fn is_in(&self, zone: &Option<Zone>, node: &Component) -> bool {
+        zone.is_some() && self.health.zones.of(node) == zone.as_ref()
     }
 }
 
 impl Leader {
-    pub(super) fn enrol(&mut self, records: Vec<HostRecord>) {
+    /// Says when more is due, should nothing arrive before then.
+    pub(super) fn attend_to_hosts(&mut self, events: impl Iterator<Item = HostEvent>) -> Option<Instant> {
+        let version = self.state().placement.version;
+        self.start_time_slice();
+        for event in events {
+            match event {
+                HostEvent::Enrolled(records) => self.enrol(records),
+                HostEvent::Reported(report) => self.note_report(*report),
+                HostEvent::Observed(host, links) => self.record_links(Component::Host(host), &links),
+                HostEvent::Broke(host) => self.hosts.placer.note_break(&host, self.now),
+                HostEvent::Missed(host, asked) => self.call_witnesses(host, asked),
+                HostEvent::Witnessed(host) => {
+                    self.hosts.condemned.insert(host);
+                    self.hosts.placement.is_wanted = true;
+                }
+            }
+            self.follow_changes();
+            if self.is_out_of_time() {
+                break;
+            }
+        }
+        let (hosts, now) = (self.state().placement.hosts.len() as u32, self.now);
+        let judgement_pause = self.context.settings.time_slice.max(JUDGEMENT_PAUSE_PER_HOST * hosts);
+        let due = |it: &Hosts| {
+            [it.judgement.due(judgement_pause, now), it.placement.due(PLACEMENT_PAUSE_PER_HOST * hosts, now)]
+        };
+        let [is_judgement_due, is_placement_due] = due(&self.hosts).map(|at| at.is_some_and(|at| at <= now));
+        if is_judgement_due {
+            self.judge_health();
+        }
+        if is_judgement_due || is_placement_due {
+            self.place_containers();
+            self.follow_changes();
+        }
+        if self.state().placement.version > version {
+            self.journal.flush(now, self.may_place());
+            self.order_senders.follow(&self.journal);
+        }
+        due(&self.hosts).into_iter().flatten().min()
+    }
+
+    fn enrol(&mut self, records: Vec<HostRecord>) {
         let is_gone = |host: &&NodeName| records.iter().all(|record| record.name != **host);
         for host in Vec::from_iter(self.state().placement.known_hosts().filter(is_gone).cloned()) {
             self.hosts.placer.forget(&host);
@@ -90,7 +160,7 @@ impl Leader {
             let (host, peer) = (record.name.clone(), self.context.peers.node(&record.name, &record.address));
             if self.hosts.placer.enrol(record) {
                 let (context, events, assign) =
-                    (self.context.clone(), self.events.clone(), self.order_senders.assignments());
+                    (self.context.clone(), self.hosts.events.clone(), self.order_senders.assignments());
                 let heard = self.hosts.heard.clone();
                 let news = self.hosts.delays.keep_told(&self.context.env, peer.clone());
                 let monitor = Monitor {
@@ -111,7 +181,7 @@ impl Leader {
         self.even_out_load();
     }
 
-    pub(super) fn note_report(
+    fn note_report(
         &mut self,
         HostReport {
             host,
@@ -160,17 +230,11 @@ impl Leader {
         self.hosts.placer.record_failing_pulls(&host, failing_pulls, self.now);
         let has_changed = self.hosts.placer.note_report(&host, containers, self.now);
         if self.hosts.placer.record_readiness(&host, ready_for, out_of_reach, self.now) || has_changed {
-            self.place_containers();
+            self.hosts.placement.is_wanted = true;
         }
     }
 
-    pub(super) fn note_answer_time(&mut self, container: ContainerId, took: Duration) {
-        if let Some(seat) = self.journal.state().placement.seats.get(&container) {
-            self.hosts.placer.note_answer_time(&seat.host, took);
-        }
-    }
-
-    pub(super) fn call_witnesses(&mut self, host: NodeName, asked: Instant) {
+    fn call_witnesses(&mut self, host: NodeName, asked: Instant) {
         let witnesses = self.hosts.placer.witnesses(&host, asked, self.now);
         let placement = &self.state().placement;
         let Some(address) = placement.hosts.get(&host).filter(|_| !witnesses.is_empty()) else { return };
@@ -185,14 +249,14 @@ impl Leader {
             };
         let witnesses = witnesses.iter().map(|it| peers.node(&it.name, &it.address)).collect();
         let group = ControlGroup { env: env.clone(), witnesses, call_quorum: self.journal.quorum_caller() };
-        let events = self.events.clone();
-        env.spawn(
-            async move { group.confirms(suspicion).await && events.send(Event::Witnessed(host)).is_ok() },
-        )
+        let events = self.hosts.events.clone();
+        env.spawn(async move {
+            group.confirms(suspicion).await && events.send(HostEvent::Witnessed(host)).is_ok()
+        })
         .detach();
     }
 
-    pub(super) fn condemn(&mut self, host: NodeName) {
+    fn condemn(&mut self, host: NodeName) {
         if self.has_quorum
             && !self.hosts.placer.is_in_touch(&host)
             && self.state().placement.hosts.contains_key(&host)
@@ -200,11 +264,13 @@ impl Leader {
             tracing::warn!(%host, "a host is down");
             self.context.env.count("host_declared_down");
             // A zone that is soon back has not shown that verdicts are hasty.
-            if !self.hosts.is_in_lost_zone(&Component::Host(host.clone()), &self.state().placement) {
+            if !self
+                .hosts
+                .is_in(&self.hosts.lost_zone(&self.state().placement), &Component::Host(host.clone()))
+            {
                 self.hosts.placer.damping.note_verdict(&host, self.now);
             }
             self.propose(Record::Placement(PlacementChange::HostDown(host)));
-            self.place_containers();
         }
     }
 
@@ -214,17 +280,24 @@ impl Leader {
     }
 
     pub(super) fn place_containers(&mut self) {
+        self.hosts.placement.begin(self.now);
+        self.context.env.count("containers_reviewed");
+        std::mem::take(&mut self.hosts.condemned).into_iter().for_each(|host| self.condemn(host));
         while let Some(change) =
             self.hosts.placer.next_change(&self.journal.state().placement, &self.hosts.spread, self.now)
         {
             if !self.may_place() {
-                self.hosts.placer.end_outages();
+                self.hosts.placer.on_change_dropped();
                 break;
             }
             match &change {
-                PlacementChange::Move { container, host, epoch } => {
-                    tracing::info!(%container, %host, %epoch, "moving a container");
-                    self.context.env.count("container_moved");
+                PlacementChange::Seats(changes) => {
+                    self.context.env.count("seats_changed");
+                    for (container, change) in changes {
+                        let SeatChange::Move { host, epoch } = change else { continue };
+                        tracing::info!(%container, %host, %epoch, "moving a container");
+                        self.context.env.count("container_moved");
+                    }
                 }
                 PlacementChange::HostUp { host, address, .. } => {
                     tracing::info!(%host, %address, "a host is up")

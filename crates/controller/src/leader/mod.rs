@@ -1,7 +1,7 @@
 //! A controller's time as leader.
 //!
 //! One task owns the state and takes turns. In each, it handles what hosts and clients have sent, and then sends
-//! what that led to. Calls to hosts run in tasks of their own, which retry until they have an [`Event`] to report.
+//! what that led to. News of hosts comes first, and a failover is logged before any other work. Calls to hosts run in tasks of their own, which retry until they have an [`Event`] to report.
 //! All that is kept here beside the state can be rebuilt from it, and is, by the next leader.
 
 mod access;
@@ -56,11 +56,11 @@ use std::time::{Duration, Instant};
 use anabranch_ledger::{LogClient, Progress, Replicated, SpaceClass, Stopped};
 use anabranch_model::{ContainerId, Error, Lsn, Machine, NodeName, OrderNumber, OwnerEpoch, Result};
 use anabranch_platform::{Env, Timing};
-use anabranch_registry::records::{HostRecord, Salvage};
+use anabranch_registry::records::Salvage;
 use anabranch_registry::{QuotaStore, Registry, Tokens};
 use anabranch_wire::calls::control::{ControlCall, FreeClient, OnBehalfOf};
-use anabranch_wire::calls::health::{Component, LinkReport, Reach, Verdict};
-use anabranch_wire::calls::orders::{HostReport, LeaderId, OrdersApplied};
+use anabranch_wire::calls::health::{Reach, Verdict};
+use anabranch_wire::calls::orders::{LeaderId, OrdersApplied};
 use anabranch_wire::calls::standby::LeaderStatus;
 use anabranch_wire::pressure::PressureGauge;
 use anabranch_wire::rpc::{Inbound, Peers};
@@ -68,6 +68,7 @@ use anabranch_wire::voucher::VoucherKey;
 use tokio::sync::{Mutex, mpsc, watch};
 
 use self::in_flight_calls::InFlightCall;
+use self::monitor::HostEvents;
 use self::replicated_state::ReplicatedState;
 use crate::Settings;
 use crate::beacons::BeaconInbox;
@@ -122,14 +123,6 @@ pub struct ControllerContext {
 
 /// Each task that sends these waits for something between two of them, which bounds their queue.
 enum Event {
-    Enrolled(Vec<HostRecord>),
-    Reported(Box<HostReport>),
-    Observed(NodeName, Vec<LinkReport>),
-    Broke(NodeName),
-    /// The host has not answered since then.
-    Missed(NodeName, Instant),
-    /// Another host answered after that.
-    Witnessed(NodeName),
     TokensChecked(Box<Inbound<FreeClient>>, Result<()>),
     /// With the last order that the container was known to have accepted when the call left.
     OrdersApplied(ContainerId, InFlightCall, OrderNumber, OrdersApplied),
@@ -192,16 +185,18 @@ pub async fn lead(
     note_standing: impl Fn(LeaderStatus),
 ) -> Stopped {
     let (env, mut progress) = (&context.env, replicated.log().watch());
-    let (sender, mut events) = mpsc::unbounded_channel();
+    let ((sender, mut events), (hosts_sender, mut host_events)) =
+        (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let (quarantine, given_up) = (&context.quarantine, Stopped::Superseded(replicated.log().epoch()));
-    let Some(mut leader) = quarantine.confine(env, || Leader::new(context, replicated, sender)) else {
+    let Some(mut leader) = quarantine.confine(env, || Leader::new(context, replicated, sender, hosts_sender))
+    else {
         return given_up;
     };
-    let (mut first_event, mut first_call) = (None, None);
+    let (mut first_of_hosts, mut first_event, mut first_call) = (None, None, None);
     // The first event is the list of hosts, which comes from the registry.
-    while first_event.is_none() {
-        first_event = env.timeout(context.settings.rpc_timeout, events.recv()).await.flatten();
-        if first_event.is_none() && context.logs.lacks_registry() {
+    while first_of_hosts.is_none() {
+        first_of_hosts = env.timeout(context.settings.rpc_timeout, host_events.recv()).await.flatten();
+        if first_of_hosts.is_none() && context.logs.lacks_registry() {
             note_standing(LeaderStatus::Waiting { reach: Reach::NONE, is_for_proof: false });
         }
     }
@@ -213,13 +208,15 @@ pub async fn lead(
         note_standing(leader.standing());
         context.serves_all.store(leader.standing() == LeaderStatus::Sound && leader.hosts.serve_all, Relaxed);
         let turn = || {
+            let next_review =
+                leader.attend_to_hosts(ready(first_of_hosts.take(), &mut host_events).take(TURN_SIZE));
             leader.handle_events(ready(first_event.take(), &mut events).take(TURN_SIZE));
             ready(first_call.take(), &mut calls).take(INTAKE_SIZE).for_each(|call| leader.enqueue(call));
             leader.work_off_backlog();
-            leader.end_turn()
+            next_review.into_iter().fold(leader.end_turn(), Instant::min)
         };
         let Some(wake_at) = quarantine.confine(env, turn) else { return given_up };
-        if wake_at <= leader.now || !(events.is_empty() && calls.is_empty()) {
+        if wake_at <= leader.now || !(host_events.is_empty() && events.is_empty() && calls.is_empty()) {
             tokio::task::yield_now().await;
             continue;
         }
@@ -229,6 +226,7 @@ pub async fn lead(
         tokio::select! {
             biased;
             _ = progress.changed() => {}
+            Some(event) = host_events.recv() => first_of_hosts = Some(event),
             Some(event) = events.recv() => first_event = Some(event),
             Some(call) = calls.recv() => first_call = Some(call),
             () = &mut alarm.1 => alarm.0 = leader.now,
@@ -242,7 +240,12 @@ fn ready<T>(first: Option<T>, rest: &mut mpsc::UnboundedReceiver<T>) -> impl Ite
 }
 
 impl Leader {
-    fn new(context: &ControllerContext, replicated: Replicated<State>, events: Events) -> Self {
+    fn new(
+        context: &ControllerContext,
+        replicated: Replicated<State>,
+        events: Events,
+        host_events: HostEvents,
+    ) -> Self {
         let (env, now, state) = (&context.env, context.env.now(), replicated.state());
         let id = LeaderId { epoch: replicated.log().epoch(), boot: context.logs.boot() };
         let mut leader = Self {
@@ -261,7 +264,7 @@ impl Leader {
             changes: VecDeque::new(),
             backlog: backlog::Backlog::new(),
             caller: None,
-            hosts: hosts::Hosts::new(context, state, &events),
+            hosts: hosts::Hosts::new(context, state, host_events),
             order_senders: order_dispatcher::OrderDispatcher::new(context, id, state, &events),
             waits: streams::Waits::default(),
             loss_checks: loss_checks::LossChecks::default(),
@@ -387,12 +390,6 @@ impl Leader {
 
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Enrolled(records) => self.enrol(records),
-            Event::Reported(report) => self.note_report(*report),
-            Event::Observed(host, links) => self.record_links(Component::Host(host), &links),
-            Event::Broke(host) => self.hosts.placer.note_break(&host, self.now),
-            Event::Missed(host, asked) => self.call_witnesses(host, asked),
-            Event::Witnessed(host) => self.condemn(host),
             Event::TokensChecked(call, has_no_token) => self.admit_free_client(*call, has_no_token),
             Event::OrdersApplied(container, call_in_flight, accepted, answer) => {
                 if let Err(salvage) =
@@ -401,9 +398,8 @@ impl Leader {
                     self.context.env.count("answer_out_of_step");
                     return self.declare_out_of_step_once_confirmed(salvage);
                 }
-                let (progress, sent) =
+                let progress =
                     self.order_senders.note_obeyed(self.journal.state(), container, call_in_flight, &answer);
-                self.note_answer_time(container, self.now - sent);
                 self.journal.release_orders(container);
                 self.propose_any(progress.map(Record::Progress));
                 self.answer_freed();

@@ -2,22 +2,40 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anabranch_model::{Address, BootId, NodeName, OwnerEpoch};
 use anabranch_platform::Backoff;
 use anabranch_registry::Registry;
 use anabranch_registry::records::{ControllerRecord, HostRecord, LogServerRecord};
 use anabranch_wire::calls::health::{Component, LinkReport, Observation, Observe};
-use anabranch_wire::calls::orders::{Assign, Continuity, LeaderId, RecentLeaders, Report, SetContinuity};
+use anabranch_wire::calls::orders::{
+    Assign, Continuity, HostReport, LeaderId, RecentLeaders, Report, SetContinuity,
+};
 use anabranch_wire::rpc::Peer;
 use futures::{Stream, StreamExt, stream};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
-use super::{ControllerContext, Event, Events};
+use super::ControllerContext;
 use crate::policy::Zones;
 use crate::tuning::LINK_REPORT_TICKS;
 
 pub const REPORT_WINDOW_BYTES: u32 = 1 << 20;
+
+/// These have a queue of their own, so that none waits behind the answers to orders. Each task that sends them waits for
+/// something between two of them, which bounds it.
+pub enum HostEvent {
+    Enrolled(Vec<HostRecord>),
+    Reported(Box<HostReport>),
+    Observed(NodeName, Vec<LinkReport>),
+    Broke(NodeName),
+    /// The host has not answered since then.
+    Missed(NodeName, Instant),
+    /// Another host answered after that.
+    Witnessed(NodeName),
+}
+
+pub type HostEvents = mpsc::UnboundedSender<HostEvent>;
 
 /// The hosts that have reported to this leader, each with the address at which it did.
 pub type Heard = watch::Sender<BTreeSet<(NodeName, Address)>>;
@@ -56,10 +74,10 @@ pub fn zones_of<'a>(registry: &Registry, hosts: impl IntoIterator<Item = &'a Hos
     hosts.chain(servers).chain(controllers).collect()
 }
 
-pub async fn find_hosts(context: ControllerContext, events: Events) {
+pub async fn find_hosts(context: ControllerContext, events: HostEvents) {
     let enrol = async |records: Vec<_>| {
         context.continuity.on_hosts_listed(&records);
-        events.send(Event::Enrolled(records)).ok();
+        events.send(HostEvent::Enrolled(records)).ok();
     };
     host_records(context.clone()).for_each(enrol).await;
 }
@@ -87,7 +105,7 @@ pub async fn follow_links(
 
 pub struct Monitor {
     pub context: ControllerContext,
-    pub events: Events,
+    pub events: HostEvents,
     pub epoch: OwnerEpoch,
     pub recent_leaders: RecentLeaders,
     pub host: NodeName,
@@ -100,7 +118,7 @@ impl Monitor {
     /// A broken connection is not yet a miss, since the network alone can break one. The next try decides.
     pub async fn run(mut self) {
         let (host, events) = (self.host.clone(), self.events.clone());
-        let deliver = move |links| drop(events.send(Event::Observed(host.clone(), links)));
+        let deliver = move |links| drop(events.send(HostEvent::Observed(host.clone(), links)));
         let observer = (self.host.clone(), self.peer.clone());
         let _links = self.context.env.spawn(follow_links(self.context.clone(), observer, None, deliver));
         let mut backoff =
@@ -108,10 +126,10 @@ impl Monitor {
         loop {
             let asked = self.context.env.now();
             if self.listen().await {
-                self.events.send(Event::Broke(self.host.clone())).ok();
+                self.events.send(HostEvent::Broke(self.host.clone())).ok();
                 backoff.reset();
             } else {
-                self.events.send(Event::Missed(self.host.clone(), asked)).ok();
+                self.events.send(HostEvent::Missed(self.host.clone(), asked)).ok();
                 backoff.wait(&self.context.env).await;
             }
         }
@@ -130,7 +148,7 @@ impl Monitor {
             let asked = env.now();
             match env.timeout(settings.rpc_timeout / 4, reports.next()).await {
                 Some(first) => break first,
-                None => drop(self.events.send(Event::Missed(self.host.clone(), asked))),
+                None => drop(self.events.send(HostEvent::Missed(self.host.clone(), asked))),
             }
         };
         let mut heard = false;
@@ -145,7 +163,7 @@ impl Monitor {
                 self.assign.mark_changed();
             }
             let (boot, mut told) = (report.boot, self.tell_continuity(report.boot, report.continuity));
-            self.events.send(Event::Reported(report.into())).ok();
+            self.events.send(HostEvent::Reported(report.into())).ok();
             next = loop {
                 tokio::select! {
                     biased;

@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 use anabranch_model::{ContainerId, Lsn, OrderNumber};
 use anabranch_registry::records::Salvage;
 use anabranch_wire::calls::orders::{ApplyOrders, Assign, LeaderId, Order, OrdersApplied};
+use anabranch_wire::routes::Routes;
 use tokio::sync::watch;
 
 use super::in_flight_calls::{InFlightCall, InFlightCalls, Sent};
@@ -177,7 +178,15 @@ impl OrderDispatcher {
                 routes.insert(container, (self.context.peers.node(&host.host, &host.address), epoch));
             }
         }
-        self.assign.send_replace(Arc::new(Assign { leader: self.leader, ..assign }));
+        let (mut assign, before) = (Assign { leader: self.leader, ..assign }, self.assign.borrow().clone());
+        let is_secure = self.context.env.is_secure();
+        if before.version > 0
+            && before.routes(is_secure)
+                == (Routes { version: before.routes_version, ..assign.routes(is_secure) })
+        {
+            assign.routes_version = before.routes_version;
+        }
+        self.assign.send_replace(Arc::new(assign));
         for (container, order_sender) in &mut self.order_senders {
             let new = routes.remove(container);
             let seat = |route: &Route| route.as_ref().map(|(peer, epoch)| (peer.address().clone(), *epoch));
@@ -241,14 +250,13 @@ impl OrderDispatcher {
         Err(Salvage { evidence, may_deliver_orders: through < accepted })
     }
 
-    /// Also gives the time at which the call left.
     pub fn note_obeyed(
         &mut self,
         state: &State,
         container: ContainerId,
         call_in_flight: InFlightCall,
         answer: &OrdersApplied,
-    ) -> (Option<Progress>, Instant) {
+    ) -> Option<Progress> {
         let order_sender = self.order_senders.entry(container).or_default();
         let progress = state.queues.admit_progress(container, answer, order_sender.durable, &state.streams);
         order_sender.reported = answer.lengths.iter().map(|&(order, ..)| order).collect();
@@ -257,7 +265,7 @@ impl OrderDispatcher {
         order_sender.stuck.note_answer(sent.at);
         order_sender.was_in_vain &= !sent.is_pipelined;
         order_sender.has_gap |= answer.through < sent.last_order;
-        (progress, sent.at)
+        progress
     }
 
     pub fn hurry_stuck_orders(&mut self) {

@@ -14,9 +14,9 @@ use crate::state::{Placement, PlacementChange, Record};
 use crate::tuning::{FASTER_PROBES_FOR, LONGEST_DELAY_BY_NEIGHBOUR, MOST_HOSTS_PROBING_FASTER};
 
 impl Leader {
-    /// A link that is overdue cannot wait for the next tick, but all the links are gone through only once in a time slice.
+    /// A link that is overdue cannot wait for the next tick.
     pub(super) fn record_links(&mut self, observer: Component, links: &[LinkReport]) {
-        let overdue = self.hosts.health.record(observer, links, self.now);
+        self.hosts.health.record(observer, links, self.now);
         let hosts = &self.journal.state().placement.hosts;
         if hosts.len() <= MOST_HOSTS_PROBING_FASTER && self.hosts.health.wants_faster_probes(self.now) {
             self.context.env.count("hosts_probed_faster");
@@ -25,18 +25,18 @@ impl Leader {
             }
         }
         let timeout = self.context.settings.silence_timeout(0) + self.hosts.placer.shortage_grace;
-        if overdue >= timeout / SUSPICIONS_PER_TIMEOUT
-            && self.now >= self.hosts.judged + self.context.settings.time_slice
-        {
-            self.judge_health();
-            self.place_containers();
-        }
+        let sick = &self.journal.state().placement.sick;
+        let is_news = |link: &LinkReport| {
+            link.overdue(links) >= timeout / SUSPICIONS_PER_TIMEOUT
+                && sick.get(&link.subject).is_none_or(|verdict| verdict.still_serves())
+        };
+        self.hosts.judgement.is_wanted |= links.iter().any(is_news);
     }
 
     pub(super) fn judge_health(&mut self) {
         let (placement, hosts, now) = (&self.journal.state().placement, &mut self.hosts, self.now);
         let ControllerContext { settings, logs, handover, beacons, .. } = &self.context;
-        hosts.judged = now;
+        hosts.judgement.begin(now);
         hosts.health.record(Component::Controller(logs.address().clone()), &logs.links().report(), now);
         beacons.set_key_for_hosts(placement.voucher_key.map(|key| key.beacon_key(logs.boot())));
         let pressed = assess_overload(&self.context, hosts, placement, now);
@@ -101,8 +101,10 @@ impl Leader {
         hosts.placer.lost_log_servers =
             accused.iter().map(|&it| (it.clone(), evidence.lost_log_servers(it))).collect();
         hosts.placer.shortage_grace = hosts.health.shortage_grace();
+        let lost_zone = hosts.lost_zone(placement);
+        hosts.placer.note_lost_zone(lost_zone.is_some(), now);
         for node in accused.into_iter().filter(|node| !placement.sick.contains_key(node)) {
-            let is_in_lost_zone = hosts.is_in_lost_zone(node, placement);
+            let is_in_lost_zone = hosts.is_in(&lost_zone, node);
             let is_allowed = |it: &Verdict| {
                 may_be_sick(node, *it, is_in_lost_zone, placement, &verdicts, settings.max_sick_hosts)
             };
@@ -132,7 +134,11 @@ impl Leader {
                 changes.push((node, Some(verdict)));
             }
         }
-        changes.into_iter().for_each(|(node, verdict)| self.log_verdict(node, verdict));
+        if !changes.is_empty() {
+            changes.into_iter().for_each(|(node, verdict)| self.log_verdict(node, verdict));
+            // This leader's own log may need that before the records can be durable.
+            self.context.logs.avoid(self.state().placement.sick_log_servers());
+        }
     }
 
     fn log_verdict(&mut self, node: Component, verdict: Option<Verdict>) {
@@ -149,8 +155,6 @@ impl Leader {
             (Some(_), _) => "host_found_sick",
         });
         self.propose(Record::Placement(PlacementChange::Verdict(node, verdict)));
-        // This leader's own log may need that before the record can be durable.
-        self.context.logs.avoid(self.state().placement.sick_log_servers());
     }
 }
 

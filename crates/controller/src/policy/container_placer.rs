@@ -4,12 +4,14 @@
 //! has missed a chance to answer that lay wholly within a time when another host, the *witness*, was in touch.
 
 mod colocation;
+mod homecomings;
 mod moves;
+mod ranking;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ContainerId, Latencies, Machine, NodeName, OwnerEpoch};
+use anabranch_model::{Address, ContainerId, Latencies, Machine, NodeName, OwnerEpoch};
 use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::control::{Pending, Problem};
 use anabranch_wire::calls::health::{Component, Reach};
@@ -17,17 +19,17 @@ use anabranch_wire::calls::orders::{ContainerReport, ObjectCheck, Phase};
 use anabranch_wire::calls::registry::MemberId;
 
 use self::colocation::Stay;
+use self::homecomings::Homecomings;
 use self::moves::Outage;
-use super::SegmentPlacer;
+use self::ranking::Loads;
 use super::flap_damping::FlapDamping;
+use super::{SegmentPlacer, stand_ins};
 use crate::Settings;
-use crate::state::{ContainerAssignment, Placement, PlacementChange};
-use crate::tuning::{LONGEST_OUTAGE_BY_OVERLOAD, STEADY_REPORTS_SPAN};
+use crate::state::{ContainerAssignment, Placement, PlacementChange, SeatChange};
+use crate::tuning::{LONGEST_OUTAGE_BY_OVERLOAD, REGISTRY_ELECTION_TAKES, STEADY_REPORTS_SPAN};
 
 const WITNESSES: usize = 3;
 const MISSES_KEPT_FOR: Duration = Duration::from_secs(60);
-/// An answer counts for one part in this many of a host's usual time.
-const ANSWERS_AVERAGED: u32 = 32;
 
 pub struct ContainerPlacer {
     pub damping: FlapDamping,
@@ -50,7 +52,11 @@ pub struct ContainerPlacer {
     /// The hosts that had long been silent toward this controller when it took over. They have had their time to answer.
     pub unheard_before: BTreeSet<NodeName>,
     settings: Settings,
-    own_machine: Machine,
+    /// The number of each host's failure domain. `None` while the stand-ins have yet to follow a change of the hosts.
+    domains: Option<BTreeMap<NodeName, usize>>,
+    /// When a zone was found lost, if one is.
+    zone_lost_at: Option<Instant>,
+    homecomings: Homecomings,
     began: Instant,
     /// When the controller itself last lacked log servers.
     lacked_quorum: Option<Instant>,
@@ -92,8 +98,6 @@ struct Contact {
     failing_pulls: BTreeMap<(ContainerId, ContainerId), Instant>,
     acknowledgements: Latencies,
     outages: Vec<Problem>,
-    /// How long its containers usually take over orders, with the network and their logs.
-    answer_time: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -132,7 +136,7 @@ impl Contact {
 }
 
 impl ContainerPlacer {
-    pub fn new(settings: &Settings, own_machine: Machine, now: Instant) -> Self {
+    pub fn new(settings: &Settings, now: Instant) -> Self {
         let (damping, suspects, doubted, contacts, outages) = Default::default();
         Self {
             damping,
@@ -146,7 +150,9 @@ impl ContainerPlacer {
             shortage_grace: Duration::ZERO,
             unheard_before: BTreeSet::new(),
             settings: settings.clone(),
-            own_machine,
+            domains: None,
+            zone_lost_at: None,
+            homecomings: Homecomings::default(),
             began: now,
             lacked_quorum: None,
             contacts,
@@ -168,7 +174,6 @@ impl ContainerPlacer {
                 containers: Vec::new(),
                 acknowledgements: Latencies::default(),
                 outages: Vec::new(),
-                answer_time: None,
                 ready_for: Vec::new(),
                 out_of_reach: Vec::new(),
                 missed: BTreeMap::new(),
@@ -179,9 +184,12 @@ impl ContainerPlacer {
                 failing_pulls: BTreeMap::new(),
             };
             self.contacts.insert(contact.record.name.clone(), contact);
+            self.domains = None;
             return true;
         };
         let moved = contact.record.address != record.address;
+        let place = |it: &HostRecord| (it.zone.clone(), it.machine.clone(), it.containers);
+        self.domains.take_if(|_| place(&contact.record) != place(&record));
         contact.record = record;
         if moved {
             (contact.link, contact.containers) = (Link::Broken, Vec::new());
@@ -201,6 +209,7 @@ impl ContainerPlacer {
 
     pub fn forget(&mut self, host: &NodeName) {
         self.contacts.remove(host);
+        self.domains = None;
         self.damping.forget(host);
     }
 
@@ -232,10 +241,15 @@ impl ContainerPlacer {
         out_of_reach: Vec<ContainerId>,
         now: Instant,
     ) -> bool {
+        // The registry may have lost its leader with a zone, and then no host does better than the stand-ins.
+        let is_excused = self.zone_lost_at.is_some_and(|at| now < at + REGISTRY_ELECTION_TAKES);
         let Some(contact) = self.contacts.get_mut(host) else { return false };
         let has_changed = (&contact.ready_for, &contact.out_of_reach) != (&ready_for, &out_of_reach);
-        let news = out_of_reach.iter().filter(|container| !contact.out_of_reach.contains(container));
-        contact.missed.extend(news.map(|&container| (container, now)));
+        for &container in out_of_reach.iter().filter(|_| !is_excused) {
+            if !(contact.out_of_reach.contains(&container) && contact.missed.contains_key(&container)) {
+                contact.missed.insert(container, now);
+            }
+        }
         contact.missed.retain(|container, at| {
             !ready_for.contains(container)
                 && (now < *at + MISSES_KEPT_FOR || out_of_reach.contains(container))
@@ -271,13 +285,8 @@ impl ContainerPlacer {
         }
     }
 
-    pub fn note_answer_time(&mut self, host: &NodeName, took: Duration) {
-        if let Some(Contact { answer_time, .. }) = self.contacts.get_mut(host) {
-            // A longer wait is a takeover's, and no fault of the host that ended it.
-            let took = took.min(self.settings.rpc_timeout / 4);
-            *answer_time =
-                Some((answer_time.unwrap_or(took) * (ANSWERS_AVERAGED - 1) + took) / ANSWERS_AVERAGED);
-        }
+    pub fn note_lost_zone(&mut self, is_one_lost: bool, now: Instant) {
+        self.zone_lost_at = is_one_lost.then(|| self.zone_lost_at.unwrap_or(now));
     }
 
     pub fn note_break(&mut self, host: &NodeName, now: Instant) {
@@ -462,29 +471,87 @@ impl ContainerPlacer {
         spread: &SegmentPlacer,
         now: Instant,
     ) -> Option<PlacementChange> {
-        let colocations = self.colocations(placement, now);
-        self.next_arrival(placement)
-            .or_else(|| self.next_drain(placement))
-            .or_else(|| self.next_zone(placement))
-            .or_else(|| {
-                placement.seats.iter().find_map(|(&container, seat)| {
-                    let move_to = |host, past: OwnerEpoch| {
-                        Some(PlacementChange::Move { container, host, epoch: past.max(seat.epoch).next() })
-                    };
-                    let name_successor = |host| {
-                        (host != seat.successor).then_some(PlacementChange::Successor(container, host))
-                    };
-                    match self.plan(container, seat, colocations.get(&container), placement, spread, now) {
-                        Some(Plan::Reclaim(owner)) => move_to(seat.host.clone(), owner),
-                        Some(Plan::FailOver(host)) => move_to(host, seat.epoch),
-                        Some(Plan::HandOver(host)) if self.is_ready(&host, container, seat) => {
-                            move_to(host, seat.epoch)
-                        }
-                        Some(Plan::HandOver(host) | Plan::Prepare(host)) => name_successor(Some(host)),
-                        None => name_successor(None),
-                    }
-                })
-            })
+        if let Some(arrival) = self.next_arrival(placement) {
+            self.domains = None;
+            return Some(arrival);
+        }
+        self.next_drain(placement).or_else(|| self.next_zone(placement)).or_else(|| {
+            let mut changes = self.choose_stand_ins(placement);
+            if changes.is_empty() {
+                changes = self.change_seats(placement, spread, now);
+            }
+            (!changes.is_empty()).then_some(PlacementChange::Seats(changes))
+        })
+    }
+
+    /// For a change that [`ContainerPlacer::next_change`] has given, and that could not be logged.
+    pub fn on_change_dropped(&mut self) {
+        self.outages.clear();
+        self.domains = None;
+    }
+
+    fn choose_stand_ins(&mut self, placement: &Placement) -> Vec<(ContainerId, SeatChange)> {
+        if self.domains.is_some() {
+            return Vec::new();
+        }
+        let hosts = Vec::from_iter(self.contacts.values().map(|contact| &contact.record));
+        stand_ins::choose(placement, &hosts, self.domains.insert(stand_ins::failure_domains(&hosts)))
+    }
+
+    /// Goes through the containers once.
+    fn change_seats(
+        &mut self,
+        placement: &Placement,
+        spread: &SegmentPlacer,
+        now: Instant,
+    ) -> Vec<(ContainerId, SeatChange)> {
+        let (colocations, mut loads) = (self.colocations(placement, now), Loads::new(placement, spread));
+        self.end_homecomings(placement, now);
+        let mut changes = Vec::new();
+        for (&container, seat) in &placement.seats {
+            let plan = self.plan(container, seat, colocations.get(&container), placement, &loads, now);
+            let is_proven =
+                matches!(&plan, Some(Plan::HandOver(host)) if self.is_ready(host, container, seat));
+            let move_to =
+                |host, past: OwnerEpoch| SeatChange::Move { host, epoch: past.max(seat.epoch).next() };
+            let change = match plan {
+                Some(Plan::Reclaim(owner)) => move_to(seat.host.clone(), owner),
+                Some(Plan::FailOver(host)) => move_to(host, seat.epoch),
+                Some(Plan::HandOver(host)) if is_proven => move_to(host, seat.epoch),
+                Some(Plan::HandOver(host) | Plan::Prepare(host)) => SeatChange::Successor(Some(host)),
+                None => SeatChange::Successor(None),
+            };
+            if change != SeatChange::Successor(seat.successor.clone()) {
+                loads.note(container, seat, &change);
+                changes.push((container, change));
+            }
+            let stranded =
+                if is_proven { None } else { self.stranded_owner(container, seat, placement, now) };
+            if stranded != seat.stranded_owner {
+                changes.push((container, SeatChange::StrandedOwner(stranded)));
+            }
+        }
+        changes
+    }
+
+    /// Silence does not show that an owner has lost its log servers or its clients. So those keep to it until another host
+    /// has shown that it can serve.
+    fn stranded_owner(
+        &self,
+        container: ContainerId,
+        seat: &ContainerAssignment,
+        placement: &Placement,
+        now: Instant,
+    ) -> Option<(NodeName, Address)> {
+        let host = seat.stranded_owner.as_ref().map_or(&seat.host, |(host, _)| host);
+        let is_stranded = self.may_serve_unheard(host, placement, now)
+            && !matches!(self.phase(container, seat), Some(Phase::Serving | Phase::Halted(_)));
+        is_stranded.then(|| (host.clone(), self.contacts[host].record.address.clone()))
+    }
+
+    /// Whether it is down, but has only fallen silent.
+    fn may_serve_unheard(&self, host: &NodeName, placement: &Placement, now: Instant) -> bool {
+        placement.is_down(host) && self.silence(host, now).is_some()
     }
 
     /// A new host gets its containers unheard, so that a stream made as a cluster starts is spread over all of it.

@@ -90,8 +90,7 @@ impl Health {
         }
     }
 
-    /// Returns the longest that any of these links is overdue.
-    pub fn record(&mut self, observer: Component, reports: &[LinkReport], now: Instant) -> Duration {
+    pub fn record(&mut self, observer: Component, reports: &[LinkReport], now: Instant) {
         let is_recent = |at: Instant| now < at + COMPLAINTS_KEPT_FOR;
         if self.usual_delays.as_ref().is_none_or(|(at, _)| now >= *at + self.tick) {
             self.observers.retain(|_, observer| is_recent(observer.reported));
@@ -125,12 +124,10 @@ impl Health {
             }
             link
         }));
-        let overdue = links.iter().map(|link| link.overdue).max().unwrap_or_default();
         let lateness = links.iter().find_map(Link::lasting_lateness);
         shortage.retain(|&(earlier, at)| now < at + SHORTAGE_KEPT_FOR && Some(earlier) > lateness);
         shortage.extend(lateness.map(|it| (it, now)));
         self.observers.insert(observer, Observer { reported: now, links, shortage, onset });
-        overdue
     }
 
     /// The complaints that an overload explains are forgotten, or they would be held against some node afterwards.

@@ -16,6 +16,7 @@ mod overload;
 mod pace;
 mod quarantine;
 mod segment_placer;
+mod stand_ins;
 mod stragglers;
 #[cfg(test)]
 mod tests;

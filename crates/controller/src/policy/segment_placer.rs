@@ -20,8 +20,6 @@ pub struct SegmentPlacer {
     pub slowness: BTreeMap<ContainerId, f64>,
     /// The containers whose homes are stragglers.
     pub relieved: BTreeMap<ContainerId, Relief>,
-    /// Those whose homes are reserved for controllers.
-    pub reserved: Vec<ContainerId>,
 }
 
 /// Each list is in order, and is part of the one before it.
@@ -58,11 +56,6 @@ impl SegmentPlacer {
     /// How many segments each of a container's counts as, when a stream is spread.
     fn multiple(&self, container: ContainerId) -> usize {
         1 + usize::from(self.relieved.contains_key(&container))
-    }
-
-    /// Whether it is given no segments.
-    pub fn is_kept_empty(&self, container: ContainerId) -> bool {
-        self.reserved.contains(&container) || self.relieved.get(&container) == Some(&Relief::All)
     }
 
     pub fn load(&self, container: ContainerId) -> f64 {

@@ -25,16 +25,20 @@ impl Zones {
         if are_apart { DELAY_BETWEEN_ZONES } else { Duration::ZERO }
     }
 
-    /// Whether `node` is in a zone that has failed as a whole: most of its hosts are silent, and most of every other
-    /// zone's are not. Load does not keep to zones, so that is one event and no sign of trouble that all share.
-    pub fn is_in_lost_zone(&self, node: &Component, is_silent: impl Fn(&Component) -> bool) -> bool {
+    pub fn of(&self, node: &Component) -> Option<&Zone> {
+        self.0.get(node)
+    }
+
+    /// The zone that has failed as a whole: most of its hosts are silent, and most of every other zone's are not. Load does
+    /// not keep to zones, so that is one event and no sign of trouble that all share.
+    pub fn lost_zone(&self, is_silent: impl Fn(&Component) -> bool) -> Option<&Zone> {
         let mut balances = BTreeMap::<_, isize>::new();
         for (host, zone) in self.0.iter().filter(|(node, _)| matches!(node, Component::Host(_))) {
             *balances.entry(zone).or_default() += if is_silent(host) { 1 } else { -1 };
         }
         let lost =
             Vec::from_iter(balances.iter().filter(|(_, balance)| **balance > 0).map(|(zone, _)| *zone));
-        balances.len() > 1 && self.0.get(node).is_some_and(|zone| lost == [zone])
+        (balances.len() > 1 && lost.len() == 1).then(|| lost[0])
     }
 }
 
@@ -48,7 +52,7 @@ mod tests {
         let names = ["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"];
         let zones = Zones::from_iter(names.map(|name| (host(name), name[..1].parse().ok())));
         let is_lost = |name, silent: &[&str]| {
-            zones.is_in_lost_zone(&host(name), |node| silent.iter().any(|it| host(it) == *node))
+            zones.lost_zone(|node| silent.iter().any(|it| host(it) == *node)) == zones.of(&host(name))
         };
         assert!(is_lost("a1", &["a1", "a2"]) && is_lost("a1", &["a1", "a2", "b1"]));
         assert!(!is_lost("a1", &["a1"]) && !is_lost("b1", &["a1", "a2", "b1"]));

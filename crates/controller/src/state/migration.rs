@@ -2,19 +2,27 @@
 
 use std::sync::LazyLock;
 
-use anabranch_model::KeyRange;
 use anabranch_model::formats::CONTROLLER_LOG;
+use anabranch_model::{ContainerId, KeyRange, NodeName, OwnerEpoch};
 use anabranch_schema::Part::{Constant, Field, Variant};
 use anabranch_schema::{Changes, Migration, Versions};
 
 use super::catalog::OwnedSavedState;
-use super::{Record, State};
+use super::{PlacementChange, Record, SeatChange, State};
 
 pub static VERSIONS: Versions = Versions::new(CONTROLLER_LOG, &[&RELEASE_0_3, &RELEASE_0_2, &RELEASE_0_1]);
 
 /// What a constant is derived from.
 #[derive(serde::Deserialize)]
 struct NoFields {}
+
+/// Release 0.3.0 had a record for each container that moved.
+#[derive(serde::Deserialize)]
+struct LoneMove {
+    container: ContainerId,
+    host: NodeName,
+    epoch: OwnerEpoch,
+}
 
 /// From release 0.3.0 to today's types.
 static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
@@ -24,6 +32,14 @@ static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
         .added("CreateStream", "partitions")
         .added("Stream", "topic")
+        .added("ContainerAssignment", "stand_in")
+        .added("ContainerAssignment", "stranded_owner")
+        .converted("PlacementChange", "Move", |LoneMove { container, host, epoch }| {
+            PlacementChange::Seats(vec![(container, SeatChange::Move { host, epoch })])
+        })
+        .converted("PlacementChange", "Successor", |(container, host)| {
+            PlacementChange::Seats(vec![(container, SeatChange::Successor(host))])
+        })
         .build()
 });
 

@@ -65,7 +65,7 @@ pub use cuts::CutId;
 pub use forgetting::SegmentMemory;
 pub use in_use::Objection;
 pub use lag::{BacklogEnd, Backlogs, share};
-pub use placement::{ContainerAssignment, Placement, PlacementChange};
+pub use placement::{ContainerAssignment, Placement, PlacementChange, SeatChange};
 pub use position::MAX_STEPS;
 pub use queues::{Progress, Queue};
 pub use requests::{StreamPart, Subject};

@@ -1,17 +1,16 @@
 //! Which host serves which container.
 //!
-//! A container has a home, which it leaves only while that host is drained, sick or down. Every move raises
-//! its epoch, so a wrong guess about who is dead costs a takeover and nothing more.
+//! A container has a home, which it leaves only while that host is drained, sick or down. It then goes to its *stand-in*,
+//! which was chosen in advance. Every move raises its epoch, so a wrong guess about who is dead costs a takeover and nothing more.
 
+mod assign;
 mod restored;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anabranch_model::topology::interleave_zones;
 use anabranch_model::{Address, BootId, ContainerId, NodeName, OwnerEpoch, Zone};
 use anabranch_wire::calls::health::{Component, Verdict};
-use anabranch_wire::calls::orders::{Assign, Assignment};
 use anabranch_wire::encryption::{MasterKey, MasterKeys};
 use anabranch_wire::voucher::VoucherKey;
 use serde::{Deserialize, Serialize};
@@ -51,6 +50,38 @@ pub struct ContainerAssignment {
     pub epoch: OwnerEpoch,
     /// The host that is replaying its log, in order to take it over.
     pub successor: Option<NodeName>,
+    /// The host that it goes to if its home fails, unless something is wrong with that one too.
+    pub stand_in: Option<NodeName>,
+    /// See [`StrandedOwner`](anabranch_wire::calls::orders::StrandedOwner).
+    pub stranded_owner: Option<(NodeName, Address)>,
+}
+
+impl ContainerAssignment {
+    fn new(home: &NodeName) -> Self {
+        let (successor, stand_in, stranded_owner) = Default::default();
+        let (preferred_host, host) = (home.clone(), home.clone());
+        Self { preferred_host, host, epoch: OwnerEpoch(1), successor, stand_in, stranded_owner }
+    }
+
+    fn apply(&mut self, change: SeatChange) {
+        match change {
+            SeatChange::Move { host, epoch } => {
+                assert!(epoch > self.epoch, "a move raises the epoch");
+                (self.host, self.epoch, self.successor) = (host, epoch, None);
+            }
+            SeatChange::Successor(host) => self.successor = host,
+            SeatChange::StandIn(host) => self.stand_in = host,
+            SeatChange::StrandedOwner(owner) => self.stranded_owner = owner,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SeatChange {
+    Move { host: NodeName, epoch: OwnerEpoch },
+    Successor(Option<NodeName>),
+    StandIn(Option<NodeName>),
+    StrandedOwner(Option<(NodeName, Address)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,11 +93,8 @@ pub enum PlacementChange {
         containers: u32,
     },
     HostDown(NodeName),
-    Move {
-        container: ContainerId,
-        host: NodeName,
-        epoch: OwnerEpoch,
-    },
+    /// All that is due at one moment, so that a lost zone takes one record.
+    Seats(Vec<(ContainerId, SeatChange)>),
     SpreadOver(Vec<ContainerId>),
     Draining(NodeName, bool),
     HostRemoved(NodeName),
@@ -77,7 +105,6 @@ pub enum PlacementChange {
         interval: Duration,
     },
     HostBooted(NodeName, BootId),
-    Successor(ContainerId, Option<NodeName>),
     Verdict(Component, Option<Verdict>),
     Begun(Vec<ContainerId>),
     HostInZone(NodeName, Option<Zone>),
@@ -143,46 +170,6 @@ impl Placement {
             self.spread_over.iter().copied().filter(|&it| self.is_at_preferred_host(it)).collect();
     }
 
-    pub(super) fn assign(&self, new_containers: BTreeSet<ContainerId>) -> Assign {
-        let mut hosts: BTreeMap<_, _> = (self.hosts.iter())
-            .map(|(host, address)| {
-                let boot = self.boots.get(host).copied();
-                let (containers, successor_for) = Default::default();
-                let is_sick = self.verdict_on(host).is_some();
-                (
-                    host,
-                    Assignment {
-                        host: host.clone(),
-                        address: address.clone(),
-                        boot,
-                        containers,
-                        successor_for,
-                        is_sick,
-                    },
-                )
-            })
-            .collect();
-        for (&container, seat) in &self.seats {
-            if let Some(assignment) = hosts.get_mut(&seat.host) {
-                assignment.containers.push((container, seat.epoch));
-            }
-            if let Some(assignment) = seat.successor.as_ref().and_then(|host| hosts.get_mut(host)) {
-                assignment.successor_for.push(container);
-            }
-        }
-        hosts.retain(|&host, it| !(self.draining.contains(host) && it.containers.is_empty()));
-        Assign {
-            leader: Default::default(),
-            version: self.version,
-            new_containers,
-            drained: self.draining.iter().filter(|it| self.served_by(it).is_empty()).cloned().collect(),
-            hosts: interleave_zones(hosts.into_values(), |it| self.zones.get(&it.host).cloned()),
-            sick_log_servers: self.sick_log_servers(),
-            voucher_key: self.voucher_key.unwrap_or_default(),
-            master_keys: self.master_keys.clone(),
-        }
-    }
-
     pub fn apply(&mut self, change: PlacementChange, now: Uptime) {
         self.version += 1;
         match change {
@@ -194,13 +181,7 @@ impl Placement {
                 orphans.take(lacking).for_each(|seat| seat.preferred_host = host.clone());
                 self.removed.retain(|former| self.seats.values().any(|seat| seat.preferred_host == *former));
                 for _ in self.homed_at(&host)..containers as usize {
-                    let seat = ContainerAssignment {
-                        preferred_host: host.clone(),
-                        host: host.clone(),
-                        epoch: OwnerEpoch(1),
-                        successor: None,
-                    };
-                    self.seats.insert(ContainerId(self.seats.len() as u32), seat);
+                    self.seats.insert(ContainerId(self.seats.len() as u32), ContainerAssignment::new(&host));
                 }
                 self.down_since.remove(&host);
                 self.hosts.insert(host, address);
@@ -209,10 +190,13 @@ impl Placement {
                 self.hosts.remove(&host);
                 self.down_since.insert(host, now);
             }
-            PlacementChange::Move { container, host, epoch } => {
-                let seat = self.seats.get_mut(&container).expect("only a container that exists is moved");
-                assert!(epoch > seat.epoch, "a move raises the epoch");
-                (seat.host, seat.epoch, seat.successor) = (host, epoch, None);
+            PlacementChange::Seats(changes) => {
+                for (container, change) in changes {
+                    self.seats
+                        .get_mut(&container)
+                        .expect("only a container that exists has a seat")
+                        .apply(change);
+                }
             }
             PlacementChange::VoucherKey(key) => {
                 self.voucher_key = Some(key);
@@ -223,10 +207,6 @@ impl Placement {
                 self.master_key_drawn_at = now;
             }
             PlacementChange::HostBooted(host, boot) => _ = self.boots.insert(host, boot),
-            PlacementChange::Successor(container, host) => {
-                self.seats.get_mut(&container).expect("only a container that exists has one").successor =
-                    host;
-            }
             PlacementChange::Verdict(node, Some(verdict)) => _ = self.sick.insert(node, verdict),
             PlacementChange::Verdict(node, None) => _ = self.sick.remove(&node),
             PlacementChange::Begun(containers) => self.begun.extend(containers),

@@ -7,6 +7,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use anabranch_model::formats::PROTOCOL;
 use anabranch_model::{ClientId, ClusterId, ContainerId, Segment, SegmentId};
 use anabranch_platform::{DatagramSocket, Env, OutgoingDatagrams};
 use anabranch_wire::calls::events::{Mark, Outcome, Written};
@@ -175,7 +176,8 @@ impl<'a> AnswerSender<'a> {
     fn answer(&mut self, request: &Request, written: Written, now: Instant) -> Answer {
         let Request { id, arrived, known_routes, container, .. } = *request;
         let held_ms = (now - arrived).as_millis() as u32;
-        let (routes_version, mut route_changes) = self.routes.changes_since(known_routes);
+        let knows_stand_ins = request.from.version == PROTOCOL.version;
+        let (routes_version, mut route_changes) = self.routes.changes_since(known_routes, knows_stand_ins);
         route_changes.iter_mut().for_each(|changes| changes.level = self.env.level().get());
         let refusing_for = container.map(|container| self.time_refusal(container, &written, now));
         // A client with later routes may know that the container has just been given to this host.
@@ -222,7 +224,7 @@ impl<'a> AnswerSender<'a> {
     fn send_answer(&mut self, to: &Sender, answer: Answer) {
         let answer = Datagram::Answer(answer);
         if let (None, Datagram::Answer(mut answer)) = (self.send_alone(to, &answer), answer) {
-            answer.route_changes.iter_mut().for_each(|changes| changes.hosts.clear());
+            answer.route_changes.iter_mut().for_each(|it| (it.hosts, it.at_stand_ins) = Default::default());
             (answer.delays, answer.successors) = Default::default();
             self.send_alone(to, &Datagram::Answer(answer));
         }

@@ -14,6 +14,7 @@ use crate::calls::events::PieceId;
 use crate::calls::health::Reach;
 use crate::calls::log_server::ScrubReport;
 use crate::encryption::MasterKeys;
+use crate::routes::{FailoverHints, Routes};
 use crate::voucher::VoucherKey;
 
 crate::service! {
@@ -116,10 +117,14 @@ pub struct CheckStorage {
 pub struct Assign {
     pub leader: LeaderId,
     pub version: u64,
+    /// No later version than this has changed what clients are told.
+    pub routes_version: u64,
     /// The hosts that are up, but for those that are drained, in the order of their names.
     pub hosts: Vec<Assignment>,
     /// Any other host that is left out has been declared down, or removed.
     pub drained: BTreeSet<NodeName>,
+    /// Clients are sent to these, in place of whichever hosts are trying to take their containers over.
+    pub stranded: Vec<StrandedOwner>,
     /// Only these may be given a first ledger. Clients are not told of them, and they get no orders, until they have begun.
     pub new_containers: BTreeSet<ContainerId>,
     /// Logs use these only for want of others.
@@ -150,6 +155,40 @@ pub struct Assignment {
     /// Containers that may soon move to it, and whose logs it should replay meanwhile.
     pub successor_for: Vec<ContainerId>,
     pub is_sick: bool,
+    pub hints: FailoverHints,
+}
+
+/// A host that the leader cannot hear, and whose containers no other host has been able to take over. It may still have its
+/// log servers, and its clients.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StrandedOwner {
+    pub address: Address,
+    pub boot: Option<BootId>,
+    pub containers: Vec<ContainerId>,
+}
+
+impl Assign {
+    /// What clients are told.
+    pub fn routes(&self, is_secure: bool) -> Routes {
+        let Self { routes_version, hosts, stranded, new_containers, master_keys, .. } = self;
+        let mut routes =
+            Routes { version: *routes_version, oldest_master_key: master_keys.oldest(), ..Routes::default() };
+        let mut list = |address: &Address, boot: Option<BootId>, containers, hints| {
+            routes.hosts.push((address.clone(), containers));
+            routes.boots.extend(is_secure.then(|| boot.unwrap_or_default()));
+            routes.hints.push(hints);
+        };
+        let elsewhere = BTreeSet::from_iter(stranded.iter().flat_map(|host| &host.containers));
+        for host in hosts.iter().filter(|host| host.is_listed()) {
+            let own = host.containers.iter().map(|(id, _)| *id);
+            let own = own.filter(|id| !new_containers.contains(id) && !elsewhere.contains(id));
+            list(&host.address, host.boot, own.collect(), host.hints.clone());
+        }
+        for host in stranded {
+            list(&host.address, host.boot, host.containers.clone(), FailoverHints::default());
+        }
+        routes
+    }
 }
 
 impl Assignment {

@@ -1,19 +1,19 @@
-//! When a container moves, and to which host.
+//! When a container moves.
 //!
 //! A move ends whatever the owner was doing. So a container goes only to a successor that has shown that it can do
 //! what the owner cannot, and each takeover in a row is given longer than the last. It moves without such proof only
-//! if its host is down, or if its takeover is stuck for no known reason. What an overloaded owner fails to do is no
+//! if its host has gone, or if it has long been unserved for no known reason. What an overloaded owner fails to do is no
 //! reason for a move, since the load would come along.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, NodeName, OwnerEpoch};
 use anabranch_wire::calls::health::{Component, Reach, Verdict};
 use anabranch_wire::calls::orders::Phase;
 
+use super::ranking::Loads;
 use super::{Contact, ContainerPlacer, Plan};
-use crate::policy::SegmentPlacer;
 use crate::state::{ContainerAssignment, Placement};
 use crate::tuning::{LONGEST_OUTAGE_BY_OVERLOAD, LONGEST_RETURN_DELAY};
 
@@ -21,8 +21,6 @@ use crate::tuning::{LONGEST_OUTAGE_BY_OVERLOAD, LONGEST_RETURN_DELAY};
 const STUCK_AGAIN_FACTOR: u32 = 16;
 /// Hosts that have missed a container's log are tried in turn. After so many, each is given a while.
 const MOST_SUCCESSORS_TRIED: usize = 4;
-/// A host is slow if it takes this many times as long as one a quarter of the way down from the quickest.
-const SLOW_FACTOR: f64 = 1.3;
 /// A successor looks for a missing log server for one part in this many of the time that has been waited for it.
 const SEARCH_SHARE: u32 = 8;
 
@@ -73,7 +71,7 @@ fn is_only_slow(placement: &Placement, host: &NodeName) -> bool {
     matches!(placement.verdict_on(host), Some(Verdict::Slow { .. })) && !placement.draining.contains(host)
 }
 
-fn has_failed(placement: &Placement, host: &NodeName) -> bool {
+pub(super) fn has_failed(placement: &Placement, host: &NodeName) -> bool {
     placement.verdict_on(host).is_some_and(|it| !it.still_serves())
 }
 
@@ -85,7 +83,7 @@ impl ContainerPlacer {
         seat: &ContainerAssignment,
         partner: Option<&NodeName>,
         placement: &Placement,
-        spread: &SegmentPlacer,
+        loads: &Loads,
         now: Instant,
     ) -> Option<Plan> {
         let (phase, is_down) = (self.phase(container, seat), !placement.hosts.contains_key(&seat.host));
@@ -94,10 +92,9 @@ impl ContainerPlacer {
             return self.plan_search(container, seat, reach, placement, now);
         }
         let is_stuck = !matches!(phase, Some(Phase::Lost(_))) && self.is_stuck(container, now);
-        let untried =
-            if is_stuck { self.next_in_turn(container, seat, placement, spread, now) } else { None };
+        let untried = if is_stuck { self.next_in_turn(container, seat, placement, loads, now) } else { None };
         let is_return_delayed = self.is_return_delayed(container, seat, placement, now);
-        let other = || self.replacement(container, seat, placement, spread, now, |_| true);
+        let other = || self.replacement(container, seat, placement, loads, now, |_| true);
         let is_fit = |host: &NodeName| is_fit(placement, host);
         let (has_owner_failed, is_overdue) =
             (has_failed(placement, &seat.host), self.is_overdue(container, now));
@@ -105,7 +102,11 @@ impl ContainerPlacer {
         let hand_over = if self.has_had_its_time(container, now) { Plan::HandOver } else { Plan::Prepare };
         match phase {
             // If no other host can take it over, its own may yet return, and has not been fenced.
-            _ if is_down && !is_overdue && self.was_just_missed(container, now) => {
+            _ if is_down
+                && !is_overdue
+                && (self.may_serve_unheard(&seat.host, placement, now)
+                    || self.was_just_missed(container, now)) =>
+            {
                 other().map(Plan::HandOver)
             }
             _ if is_down => other().map(Plan::FailOver),
@@ -149,14 +150,14 @@ impl ContainerPlacer {
                 let will_do = |it: &NodeName| {
                     !self.is_sick_without_storage(it, placement) && !placement.draining.contains(it)
                 };
-                self.replacement(container, seat, placement, spread, now, will_do).map(Plan::HandOver)
+                self.replacement(container, seat, placement, loads, now, will_do).map(Plan::HandOver)
             }
             // A slow host serves. So the move is off if that is over by the time a successor is ready, or none has room.
             Some(Phase::Serving) if is_only_slow(placement, &seat.host) && may_leave => {
                 let is_still_slow = !self.recovered.contains(&Component::Host(seat.host.clone()));
                 let will_do =
                     |it: &NodeName| (is_still_slow || *it == seat.preferred_host) && !self.is_overloaded(it);
-                self.replacement(container, seat, placement, spread, now, will_do)
+                self.replacement(container, seat, placement, loads, now, will_do)
                     .filter(is_fit)
                     .map(Plan::HandOver)
             }
@@ -177,7 +178,8 @@ impl ContainerPlacer {
                     && self.has_settled(&seat.preferred_host, now)
                     && !self.contacts[&seat.preferred_host].lacks_registry =>
             {
-                Some(Plan::HandOver(seat.preferred_host.clone()))
+                let may_begin = self.homecomings.admit(container, seat, placement, now);
+                may_begin.then(|| Plan::HandOver(seat.preferred_host.clone()))
             }
             _ if self.suspects.contains(&Component::Host(seat.host.clone())) => other().map(Plan::Prepare),
             _ => None,
@@ -269,11 +271,6 @@ impl ContainerPlacer {
         outage.map_or(Duration::ZERO, |it| now - it.tried_at)
     }
 
-    /// For when every container is served, and no plans are being made.
-    pub fn end_outages(&mut self) {
-        self.outages.clear();
-    }
-
     /// Whether some container needs another host, and its log has been missed by as many as are tried at once.
     /// Every container does if no host in touch has long-term storage, and one that is out of touch may.
     pub fn lacks_an_owner(&self, placement: &Placement, now: Instant) -> bool {
@@ -316,7 +313,12 @@ impl ContainerPlacer {
     }
 
     /// Whether it has been given to a host that cannot reach its log. No one is serving it, or rolling it to other servers.
-    fn is_takeover_hopeless(&self, container: ContainerId, seat: &ContainerAssignment, now: Instant) -> bool {
+    pub(super) fn is_takeover_hopeless(
+        &self,
+        container: ContainerId,
+        seat: &ContainerAssignment,
+        now: Instant,
+    ) -> bool {
         matches!(self.phase(container, seat), Some(Phase::TakingOver(_)))
             && self.is_out_of_reach(container, seat, now)
     }
@@ -326,18 +328,18 @@ impl ContainerPlacer {
         self.outages.get(&container).is_some_and(|it| self.contacts[host].reported_at > it.tried_at)
     }
 
-    fn lacks_storage(&self, host: &NodeName) -> bool {
+    pub(super) fn lacks_storage(&self, host: &NodeName) -> bool {
         self.without_storage.contains(&Component::Host(host.clone())) && !self.is_overloaded(host)
     }
 
-    fn is_sick_without_storage(&self, host: &NodeName, placement: &Placement) -> bool {
+    pub(super) fn is_sick_without_storage(&self, host: &NodeName, placement: &Placement) -> bool {
         placement
             .verdict_on(host)
             .is_some_and(|it| it == Verdict::CutOffFromStorage || self.lacks_storage(host))
     }
 
     /// Hosts notice at different moments that the registry has gone, or is back. That is no difference between them.
-    fn has_long_lacked_registry(&self, host: &NodeName, now: Instant) -> bool {
+    pub(super) fn has_long_lacked_registry(&self, host: &NodeName, now: Instant) -> bool {
         self.contacts.get(host).is_some_and(|it| {
             it.lacks_registry
                 && self.is_registry_news_old(it, now)
@@ -410,7 +412,7 @@ impl ContainerPlacer {
     }
 
     /// Whether it has gone unserved for so long that any host will do.
-    fn is_overdue(&self, container: ContainerId, now: Instant) -> bool {
+    pub(super) fn is_overdue(&self, container: ContainerId, now: Instant) -> bool {
         self.outages.get(&container).is_some_and(|it| now - it.began >= self.settings.takeover_timeout)
     }
 
@@ -420,7 +422,7 @@ impl ContainerPlacer {
         self.outages.get(&container).is_none_or(|it| now + tick >= it.tried_at + doubled(tick, it.tries, 8))
     }
 
-    fn is_recent(&self, miss: Option<Instant>, now: Instant) -> bool {
+    pub(super) fn is_recent(&self, miss: Option<Instant>, now: Instant) -> bool {
         miss.is_some_and(|at| now < at + self.settings.settle_time)
     }
 
@@ -429,7 +431,7 @@ impl ContainerPlacer {
     }
 
     /// Whether all of `hosts` have missed the container's log, or as many as are tried at once.
-    fn have_many_missed<'a>(
+    pub(super) fn have_many_missed<'a>(
         &self,
         container: ContainerId,
         hosts: impl Iterator<Item = &'a NodeName>,
@@ -440,20 +442,8 @@ impl ContainerPlacer {
         misses >= MOST_SUCCESSORS_TRIED.min(all)
     }
 
-    /// Tells the hosts that could least bear twice the traffic: those that are slow, and the one beside this controller.
-    /// A host with little load would not get twice the traffic, and the times of its few answers say little.
-    fn strained(&self, mean_load: u64) -> impl Fn(&Contact, u64) -> bool {
-        let mut times = Vec::from_iter(self.contacts.values().filter_map(|contact| contact.answer_time));
-        times.sort_unstable();
-        let limit = times.get(times.len() / 4).map(|time| time.mul_f64(SLOW_FACTOR));
-        move |contact, load| {
-            (2 * load >= mean_load && contact.answer_time > limit)
-                || contact.record.machine == self.own_machine
-        }
-    }
-
     /// The other hosts that are in touch with this controller and with the registry, in the order of their names.
-    fn candidates<'a>(
+    pub(super) fn candidates<'a>(
         &self,
         seat: &ContainerAssignment,
         placement: &'a Placement,
@@ -467,76 +457,16 @@ impl ContainerPlacer {
         container: ContainerId,
         seat: &ContainerAssignment,
         placement: &Placement,
-        spread: &SegmentPlacer,
+        loads: &Loads,
         now: Instant,
     ) -> Option<NodeName> {
         let mut tried = std::mem::take(&mut self.outages.get_mut(&container)?.tried_on);
         if self.candidates(seat, placement).all(|host| tried.contains(host)) {
             tried.clear();
         }
-        let next = self.replacement(container, seat, placement, spread, now, |host| !tried.contains(host));
+        let next = self.replacement(container, seat, placement, loads, now, |host| !tried.contains(host));
         tried.extend(next.iter().chain([&seat.host]).cloned());
         self.outages.get_mut(&container)?.tried_on = tried;
         next
-    }
-
-    /// The best of the candidates that `will_do`. A successor that has been named is kept while it is well.
-    fn replacement(
-        &self,
-        container: ContainerId,
-        seat: &ContainerAssignment,
-        placement: &Placement,
-        spread: &SegmentPlacer,
-        now: Instant,
-        will_do: impl Fn(&NodeName) -> bool,
-    ) -> Option<NodeName> {
-        let mut loads = BTreeMap::<_, (usize, u64)>::new();
-        for (&container, seat) in &placement.seats {
-            let host = seat.successor.as_ref().unwrap_or(&seat.host);
-            let (guests, load) = loads.entry(host).or_default();
-            // An empty container must not make an idle host look taken.
-            *guests += usize::from(*host != seat.preferred_host && !spread.is_kept_empty(container));
-            *load += spread.load(container) as u64;
-        }
-        let others = || self.candidates(seat, placement).filter(|host| will_do(host));
-        let last_miss = |host: &NodeName| self.contacts[host].missed.get(&container).copied();
-        // If many have missed the log, it is probably slow for all, and the latest must be given time.
-        let is_slow_for_all = self.have_many_missed(container, others());
-        let missed = |host: &NodeName| {
-            let is_excused = is_slow_for_all
-                && Some(host) == seat.successor.as_ref()
-                && self.is_recent(last_miss(host), now);
-            last_miss(host).filter(|_| !is_excused)
-        };
-        // A verdict may be on the only host that reaches the log. So once the others have missed it, all take turns.
-        let is_anyones_turn = (self.is_overdue(container, now)
-            || self.is_takeover_hopeless(container, seat, now)
-            || self.has_long_lacked_registry(&seat.host, now)
-            || self.is_sick_without_storage(&seat.host, placement))
-            && self.have_many_missed(container, others().filter(|host| !has_failed(placement, host)));
-        let is_strained = self.strained(loads.values().map(|it| it.1).sum::<u64>() / loads.len() as u64);
-        let relieved = spread.relieved.keys().filter_map(|it| placement.seats.get(it));
-        let stragglers = BTreeSet::from_iter(relieved.map(|it| &it.preferred_host));
-        let rank = |host: &&NodeName| {
-            let (guests, load) = loads.get(host).copied().unwrap_or_default();
-            (
-                missed(host).filter(|_| is_anyones_turn),
-                has_failed(placement, host),
-                self.is_recent(missed(host), now),
-                placement.verdict_on(host).is_some(),
-                (self.lacks_storage(host), self.doubted.contains(&Component::Host((*host).clone()))),
-                placement.draining.contains(*host),
-                missed(host),
-                Some(*host) != seat.successor.as_ref(),
-                (
-                    self.lost_log_servers.get(&Component::Host((*host).clone())).map_or(0, |it| *it),
-                    **host != seat.preferred_host,
-                ),
-                (guests, self.is_overloaded(host)),
-                is_strained(&self.contacts[*host], load) || stragglers.contains(*host),
-                load,
-            )
-        };
-        others().min_by_key(rank).cloned()
     }
 }

@@ -7,13 +7,14 @@ use anabranch_wire::calls::orders::{ContainerReport, Phase};
 use anabranch_world::World;
 
 use crate::Settings;
-use crate::policy::{ContainerPlacer, SegmentPlacer};
-use crate::state::{Placement, PlacementChange, Uptime};
+use crate::policy::{ContainerPlacer, Relief, SegmentPlacer};
+use crate::state::{Placement, PlacementChange, SeatChange, Uptime};
 
 /// Hosts a, b and c, each serving the container of its own number.
 struct Hosts {
     placer: ContainerPlacer,
     placement: Placement,
+    spread: SegmentPlacer,
     now: Instant,
 }
 
@@ -23,14 +24,11 @@ fn name(text: &str) -> NodeName {
 
 impl Hosts {
     fn new() -> Self {
-        Self::led_from("elsewhere")
-    }
-
-    fn led_from(machine: &str) -> Self {
         let now = World::run(0, |world| async move { world.env().now() });
         let mut hosts = Self {
-            placer: ContainerPlacer::new(&Settings::default(), machine.parse().unwrap(), now),
+            placer: ContainerPlacer::new(&Settings::default(), now),
             placement: Placement::default(),
+            spread: SegmentPlacer::default(),
             now,
         };
         for host in ["a", "b", "c"] {
@@ -98,10 +96,12 @@ impl Hosts {
     fn after(&mut self, seconds: u64) -> Vec<(u32, NodeName, u64)> {
         self.now += Duration::from_secs(seconds);
         let mut moves = Vec::new();
-        while let Some(change) = self.placer.next_change(&self.placement, &SegmentPlacer::default(), self.now)
-        {
-            if let PlacementChange::Move { container, host, epoch } = &change {
-                moves.push((container.0, host.clone(), epoch.0));
+        while let Some(change) = self.placer.next_change(&self.placement, &self.spread, self.now) {
+            if let PlacementChange::Seats(changes) = &change {
+                moves.extend(changes.iter().filter_map(|(container, change)| match change {
+                    SeatChange::Move { host, epoch } => Some((container.0, host.clone(), epoch.0)),
+                    _ => None,
+                }));
             }
             self.placement.apply(change, Uptime::default());
             assert!(moves.len() < 10, "containers go round in a circle: {moves:?}");
@@ -176,15 +176,33 @@ fn busy_hosts_whose_reports_come_steadily_are_not_left_apart() {
 }
 
 #[test]
-fn stand_in_is_neither_slow_nor_beside_the_leader() {
-    for (leader, b_takes_ms, stand_in) in [("elsewhere", 11, "b"), ("elsewhere", 30, "c"), ("b", 11, "c")] {
-        let mut hosts = Hosts::led_from(leader);
-        for (host, ms) in [("b", b_takes_ms), ("c", 10)] {
-            hosts.placer.note_answer_time(&name(host), Duration::from_millis(ms));
-        }
+fn a_container_goes_to_its_stand_in_unless_that_is_overloaded_or_a_straggler() {
+    for (overloaded, straggler, taker) in [(None, None, "b"), (Some("b"), None, "c"), (None, Some(1), "c")] {
+        let mut hosts = Hosts::new();
+        assert_eq!(hosts.placement.seats[&ContainerId(0)].stand_in, Some(name("b")));
+        hosts.placer.overloaded.extend(overloaded.map(|it| Component::Host(name(it))));
+        hosts.spread.relieved.extend(straggler.map(|it| (ContainerId(it), Relief::All)));
         hosts.condemn("a");
-        assert_eq!(hosts.after(0), [(0, name(stand_in), 2)]);
+        assert_eq!(hosts.after(0), [(0, name(taker), 2)]);
     }
+}
+
+#[test]
+fn clients_keep_to_an_owner_that_is_only_silent_until_another_host_serves() {
+    let mut hosts = Hosts::new();
+    let stranded =
+        |hosts: &Hosts| hosts.placement.seats[&ContainerId(0)].stranded_owner.clone().map(|it| it.0);
+    hosts.now += Duration::from_secs(1);
+    hosts.condemn("a");
+    assert_eq!(
+        (hosts.after(0), hosts.successor(), stranded(&hosts)),
+        (vec![], Some(name("b")), Some(name("a")))
+    );
+    assert_eq!((hosts.after(5), stranded(&hosts)), (vec![(0, name("b"), 2)], Some(name("a"))));
+    hosts.report("b", &[(0, 2, Phase::TakingOver(None)), (1, 1, Phase::Serving)]);
+    assert_eq!((hosts.after(1), stranded(&hosts)), (vec![], Some(name("a"))));
+    hosts.report("b", &[(0, 2, Phase::Serving), (1, 1, Phase::Serving)]);
+    assert_eq!((hosts.after(0), stranded(&hosts)), (vec![], None));
 }
 
 #[test]

@@ -5,3 +5,4 @@ mod health;
 mod meter;
 mod overload;
 mod segment_placer;
+mod stand_ins;

@@ -2,7 +2,7 @@
 //!
 //! They begin as a removed host's. So each host adopts as many as it is due, and segments are moved out of any others.
 
-use anabranch_model::{Address, ContainerId, NodeName, OwnerEpoch};
+use anabranch_model::{Address, ContainerId, NodeName};
 
 use super::{ContainerAssignment, PlacementChange};
 use crate::state::{Record, State};
@@ -12,9 +12,7 @@ impl State {
     pub fn place_restored(&mut self, containers: u32, hosts: impl Iterator<Item = (NodeName, Address, u32)>) {
         let former: NodeName = "a-host-of-the-backup".parse().expect("it is valid");
         for id in (0..containers).map(ContainerId) {
-            let (preferred_host, host) = (former.clone(), former.clone());
-            let seat = ContainerAssignment { preferred_host, host, epoch: OwnerEpoch(1), successor: None };
-            self.placement.seats.insert(id, seat);
+            self.placement.seats.insert(id, ContainerAssignment::new(&former));
             self.placement.removed.insert(former.clone());
         }
         for (host, address, containers) in hosts {

@@ -13,6 +13,7 @@ mod overload;
 mod partial_failures;
 mod slow_nodes;
 mod splits;
+mod stand_ins;
 mod trial;
 mod waits;
 mod zones;

@@ -1,0 +1,166 @@
+//! Which host a container goes to.
+//!
+//! That is its stand-in, or its home if it is away, and takes no search. The hosts are ranked only if something is wrong
+//! with that one too.
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use anabranch_model::{ContainerId, NodeName};
+use anabranch_wire::calls::health::Component;
+
+use super::moves::{has_failed, is_fit};
+use super::{ContainerPlacer, Link};
+use crate::policy::SegmentPlacer;
+use crate::state::{ContainerAssignment, Placement, SeatChange};
+
+/// What each host will have once the moves that are under way have ended. It is worked out only if a container must move.
+pub(super) struct Loads<'a> {
+    placement: &'a Placement,
+    spread: &'a SegmentPlacer,
+    containers: OnceCell<BTreeMap<NodeName, Vec<ContainerId>>>,
+    stragglers: OnceCell<BTreeSet<&'a NodeName>>,
+}
+
+impl<'a> Loads<'a> {
+    pub fn new(placement: &'a Placement, spread: &'a SegmentPlacer) -> Self {
+        Self { placement, spread, containers: OnceCell::new(), stragglers: OnceCell::new() }
+    }
+
+    pub fn note(&mut self, container: ContainerId, seat: &ContainerAssignment, change: &SeatChange) {
+        let to = match change {
+            SeatChange::Move { host, .. } | SeatChange::Successor(Some(host)) => host,
+            _ => &seat.host,
+        };
+        let mut containers = self.containers.take().unwrap_or_else(|| self.count());
+        containers.entry(destination(seat).clone()).or_default().retain(|it| *it != container);
+        containers.entry(to.clone()).or_default().push(container);
+        self.containers = containers.into();
+    }
+
+    fn count(&self) -> BTreeMap<NodeName, Vec<ContainerId>> {
+        let mut containers = BTreeMap::<_, Vec<_>>::new();
+        for (&container, seat) in &self.placement.seats {
+            containers.entry(destination(seat).clone()).or_default().push(container);
+        }
+        containers
+    }
+
+    fn at(&self, host: &NodeName) -> impl Iterator<Item = ContainerId> {
+        self.containers.get_or_init(|| self.count()).get(host).into_iter().flatten().copied()
+    }
+
+    fn is_straggler(&self, host: &NodeName) -> bool {
+        let relieved = self.spread.relieved.keys().filter_map(|it| self.placement.seats.get(it));
+        self.stragglers.get_or_init(|| relieved.map(|it| &it.preferred_host).collect()).contains(host)
+    }
+}
+
+fn destination(seat: &ContainerAssignment) -> &NodeName {
+    seat.successor.as_ref().unwrap_or(&seat.host)
+}
+
+impl ContainerPlacer {
+    /// The best of the candidates that `will_do`. A successor that has been named is kept while it is well.
+    pub(super) fn replacement(
+        &self,
+        container: ContainerId,
+        seat: &ContainerAssignment,
+        placement: &Placement,
+        loads: &Loads,
+        now: Instant,
+        will_do: impl Fn(&NodeName) -> bool,
+    ) -> Option<NodeName> {
+        let mut planned = seat.successor.iter().chain([&seat.preferred_host]).chain(&seat.stand_in);
+        let is_up = |host: &NodeName| *host != seat.host && placement.hosts.contains_key(host);
+        match planned.find(|host| is_up(host) && will_do(host)) {
+            Some(host) if self.is_about_to_report(host, now) && is_fit(placement, host) => None,
+            Some(host)
+                if self.is_beyond_doubt(host, container, placement)
+                    && (Some(host) == seat.successor.as_ref()
+                        || self.burden(host, seat, loads) == Default::default()) =>
+            {
+                Some(host.clone())
+            }
+            _ => self.best_ranked(container, seat, placement, loads, now, will_do),
+        }
+    }
+
+    /// A new leader hears the hosts in no particular order, and the first must not be given what was planned for the others.
+    fn is_about_to_report(&self, host: &NodeName, now: Instant) -> bool {
+        now < self.began + self.settings.tick
+            && self.contacts.get(host).is_some_and(|it| matches!(it.link, Link::Untried))
+    }
+
+    fn is_beyond_doubt(&self, host: &NodeName, container: ContainerId, placement: &Placement) -> bool {
+        self.can_take_over(host)
+            && is_fit(placement, host)
+            && !self.contacts[host].missed.contains_key(&container)
+            && !self.lacks_storage(host)
+            && !self.doubted.contains(&Component::Host(host.clone()))
+    }
+
+    /// What speaks against a host that is well, the weightiest first.
+    fn burden(
+        &self,
+        host: &NodeName,
+        seat: &ContainerAssignment,
+        loads: &Loads,
+    ) -> (usize, usize, bool, bool) {
+        let lost_log_servers = self.lost_log_servers.get(&Component::Host(host.clone())).map_or(0, |it| *it);
+        let domain = |seat: &ContainerAssignment| self.domains.as_ref()?.get(&seat.preferred_host);
+        // Those that were planned to come with it are no reason to go elsewhere.
+        let is_fellow = |other: &ContainerAssignment| {
+            [seat, other].iter().all(|it| it.stand_in.as_ref() == Some(host)) && domain(seat) == domain(other)
+        };
+        let others = loads.at(host).map(|it| &loads.placement.seats[&it]);
+        let guests = others.filter(|it| it.preferred_host != *host && !is_fellow(it)).count();
+        (lost_log_servers, guests, self.is_overloaded(host), loads.is_straggler(host))
+    }
+
+    fn best_ranked(
+        &self,
+        container: ContainerId,
+        seat: &ContainerAssignment,
+        placement: &Placement,
+        loads: &Loads,
+        now: Instant,
+        will_do: impl Fn(&NodeName) -> bool,
+    ) -> Option<NodeName> {
+        let others = || self.candidates(seat, placement).filter(|host| will_do(host));
+        let last_miss = |host: &NodeName| self.contacts[host].missed.get(&container).copied();
+        // If many have missed the log, it is probably slow for all, and the latest must be given time.
+        let is_slow_for_all = self.have_many_missed(container, others());
+        let missed = |host: &NodeName| {
+            let is_excused = is_slow_for_all
+                && Some(host) == seat.successor.as_ref()
+                && self.is_recent(last_miss(host), now);
+            last_miss(host).filter(|_| !is_excused)
+        };
+        // A verdict may be on the only host that reaches the log. So once the others have missed it, all take turns.
+        let is_anyones_turn = (self.is_overdue(container, now)
+            || self.is_takeover_hopeless(container, seat, now)
+            || self.has_long_lacked_registry(&seat.host, now)
+            || self.is_sick_without_storage(&seat.host, placement))
+            && self.have_many_missed(container, others().filter(|host| !has_failed(placement, host)));
+        let rank = |host: &&NodeName| {
+            let (lost_log_servers, guests, is_overloaded, is_straggler) = self.burden(host, seat, loads);
+            (
+                missed(host).filter(|_| is_anyones_turn),
+                has_failed(placement, host),
+                self.is_recent(missed(host), now),
+                placement.verdict_on(host).is_some(),
+                (self.lacks_storage(host), self.doubted.contains(&Component::Host((*host).clone()))),
+                placement.draining.contains(*host),
+                missed(host),
+                Some(*host) != seat.successor.as_ref(),
+                (lost_log_servers, **host != seat.preferred_host),
+                (guests, is_overloaded, is_straggler),
+                Some(*host) != seat.stand_in.as_ref(),
+                loads.at(host).map(|it| loads.spread.load(it) as u64).sum::<u64>(),
+            )
+        };
+        others().min_by_key(rank).cloned()
+    }
+}
