@@ -271,7 +271,7 @@ impl Hosts {
         }
         drop(state);
         // The routes may be right, and the datagrams be going to an IP address that has changed hands.
-        if is_misrouted && is_disowned && self.search_if_stuck(owner, &not_owner) {
+        if is_misrouted && (is_disowned || is_cut_off) && self.search_if_stuck(owner, &not_owner) {
             self.post.look_up_again(owner);
         }
         if is_misrouted || !is_up_to_date {
