@@ -2,5 +2,6 @@
 
 mod conformance;
 mod file_store;
+mod in_place;
 mod mounts;
 mod slow_s3;

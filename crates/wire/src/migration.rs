@@ -70,6 +70,8 @@ fn changes() -> Changes {
         .converted("WriterFact", "FirstEvent", |_: EventSample| WriterFact::nothing())
         .reverted("WriterFact", "Locked", |()| Some(WriterFact::nothing()))
         .reverted("WriterFact", "Unlocked", |()| Some(WriterFact::nothing()))
+        .added("Wanted", "draft")
+        .dispensable("Wanted", "draft")
         .added("LogServerStatus", "keeper")
         .dispensable("LogServerStatus", "keeper")
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use anabranch_wire::calls::file_store::Witness;
+use anabranch_wire::calls::file_store::{SharedDraft, Witness};
 use async_trait::async_trait;
 use bytes::Bytes;
 
@@ -41,6 +41,14 @@ pub trait ObjectBackend: Send + Sync + 'static {
 #[async_trait]
 pub trait Draft: Send + 'static {
     fn push(&mut self, piece: &[u8]);
+
+    /// Where a caller on this machine can write the bytes itself.
+    fn shared(&self) -> Option<SharedDraft> {
+        None
+    }
+
+    /// In place of the pushes of whole blocks, or of all the rest. It is called only if the draft is shared.
+    fn note_written_in_place(&mut self, _bytes: u64) {}
 
     /// Called after each whole block, and after the object's last byte.
     async fn end_block(&mut self) -> io::Result<()>;

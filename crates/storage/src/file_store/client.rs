@@ -1,13 +1,16 @@
 //! The whole store, as a host sees it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{Address, Checksum, Error, Result};
 use anabranch_platform::Env;
 use anabranch_wire::calls::file_store::{
-    BLOCK_BYTES, Delete, Get, GetVolume, List, PIECE_BYTES, Piece, Put, SetConditions, Wanted, Witness,
+    BLOCK_BYTES, Delete, Get, GetVolume, List, PIECE_BYTES, Piece, Put, SetConditions, UploadId, Wanted,
+    Witness, WrittenInPlace,
 };
 use anabranch_wire::rpc::{Call, Peer, PeerSettings};
 use async_trait::async_trait;
@@ -19,6 +22,8 @@ use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Conditions;
+use super::in_place::{InPlaceWriter, Target};
+use crate::long_term::unavailable;
 use crate::{Listing, LongTerm, Pin, VolumeId};
 
 const RPC_TIMEOUT: Duration = Duration::from_secs(5);
@@ -35,6 +40,7 @@ struct Instance {
     puts: Peer,
     others: Peer,
     read_turns: Semaphore,
+    in_place: InPlaceWriter,
     /// The only one on which a witness counts.
     volume: Mutex<Option<VolumeId>>,
 }
@@ -50,6 +56,7 @@ impl FileStore {
             puts: peer(address),
             others: peer(address),
             read_turns: Semaphore::new(MAX_READS),
+            in_place: InPlaceWriter::new(),
             volume: Mutex::default(),
         };
         Self { instances: instances.iter().map(instance).collect() }
@@ -72,19 +79,30 @@ impl FileStore {
         parts: Vec<Bytes>,
         checksums: &[Checksum],
     ) -> Result<()> {
-        let peer = &self.holder(name).puts;
-        let known = by_place(&parts, checksums);
+        let Instance { puts: peer, in_place, .. } = self.holder(name);
+        let known = Arc::new(by_place(&parts, checksums));
         let put = Put { name: name.into(), bytes: parts.iter().map(|part| part.len() as u64).sum(), beside };
-        let (mut unsent, mut offset) = (VecDeque::from(parts), 0);
+        let (mut unsent, mut offset, mut target) = (VecDeque::from(parts), 0, None);
         let mut wishes = peer.subscribe(&put, u32::MAX);
-        while let Some((Wanted { upload, bytes }, _)) = wishes.try_next().await? {
-            for start in (0..bytes).step_by(PIECE_BYTES) {
-                let piece_bytes = (bytes - start).min(PIECE_BYTES);
-                let body = take_front(&mut unsent, piece_bytes);
-                let work_out = || Checksum::of_parts(body.iter().map(|part| &part[..]));
-                let checksum = known.get(&(offset, piece_bytes)).copied().unwrap_or_else(work_out);
-                drop(peer.call_with(&Piece { upload, offset, checksum }, &body));
-                offset += piece_bytes as u64;
+        while let Some((Wanted { upload, bytes, draft }, _)) = wishes.try_next().await? {
+            let range = offset..offset + bytes as u64;
+            target = target.or(draft.and_then(Target::of));
+            while offset < range.end {
+                let block_bytes = BLOCK_BYTES.min((range.end - offset) as usize);
+                let block = take_front(&mut unsent, block_bytes);
+                if let Some(offered) = target.take() {
+                    let known = known.clone();
+                    let check = move |parts: &[Bytes]| require_intact(parts, offset, &known);
+                    let written = in_place.write_block(offered, offset, block.clone(), check).await;
+                    target = written.map_err(unavailable)?;
+                }
+                if target.is_none() {
+                    send_pieces(peer, upload, offset..offset + block_bytes as u64, block, &known);
+                }
+                offset += block_bytes as u64;
+            }
+            if target.is_some() && !range.is_empty() {
+                drop(peer.call_with(&WrittenInPlace { upload, range }, &[]));
             }
         }
         Ok(())
@@ -214,7 +232,31 @@ impl LongTerm for FileStore {
 }
 
 /// The parts' checksums, by offset and length.
-fn by_place(parts: &[Bytes], checksums: &[Checksum]) -> BTreeMap<(u64, usize), Checksum> {
+type Checksums = BTreeMap<(u64, usize), Checksum>;
+
+fn send_pieces(peer: &Peer, upload: UploadId, range: Range<u64>, block: Vec<Bytes>, known: &Checksums) {
+    let mut unsent = VecDeque::from(block);
+    for offset in range.clone().step_by(PIECE_BYTES) {
+        let piece_bytes = PIECE_BYTES.min((range.end - offset) as usize);
+        let body = take_front(&mut unsent, piece_bytes);
+        let work_out = || Checksum::of_parts(body.iter().map(|part| &part[..]));
+        let checksum = known.get(&(offset, piece_bytes)).copied().unwrap_or_else(work_out);
+        drop(peer.call_with(&Piece { upload, offset, checksum }, &body));
+    }
+}
+
+/// As an instance checks pieces.
+fn require_intact(parts: &[Bytes], mut offset: u64, known: &Checksums) -> io::Result<()> {
+    for part in parts {
+        if known.get(&(offset, part.len())).is_some_and(|it| *it != Checksum::of(part)) {
+            return Err(io::Error::other("an object was damaged on its way to the file store"));
+        }
+        offset += part.len() as u64;
+    }
+    Ok(())
+}
+
+fn by_place(parts: &[Bytes], checksums: &[Checksum]) -> Checksums {
     let places = parts
         .iter()
         .scan(0, |offset, part| Some((std::mem::replace(offset, *offset + part.len() as u64), part.len())));

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anabranch_platform::RealDisk;
-use anabranch_wire::calls::file_store::{BLOCK_BYTES, Witness};
+use anabranch_wire::calls::file_store::{BLOCK_BYTES, SharedDraft, Witness};
 use async_trait::async_trait;
 use bytes::Bytes;
 use rustix::fs::{FallocateFlags, OFlags};
@@ -23,24 +23,26 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::blocks::{Block, Blocks, PAGE_BYTES};
+use super::in_place::describe;
 use super::{Draft, ObjectBackend};
 use crate::open_folder::OpenFolder;
 use crate::partial_files::listed_size;
 use crate::{Listing, VolumeId};
 
 /// No object's name starts with this.
-const DRAFT_PREFIX: &str = ".draft-";
+pub(super) const DRAFT_PREFIX: &str = ".draft-";
 
 /// A journal may share the disk, and its syncs wait behind all that has been handed to that. These few keep it busy.
 const READS_AT_ONCE: usize = 3;
-const WRITES_AT_ONCE: usize = 2;
+pub(super) const WRITES_AT_ONCE: usize = 2;
 
 pub struct DiskBackend(Arc<Folder>);
 
 struct Folder {
     path: PathBuf,
     blocks: Blocks,
-    drafts_begun: AtomicU64,
+    /// It counts on from a random number, so a host that wakes from a long pause finds no other put's draft.
+    next_draft: AtomicU64,
     reads: Arc<Semaphore>,
     writes: Arc<Semaphore>,
     _lock: RealDisk,
@@ -65,9 +67,9 @@ impl DiskBackend {
             fs::remove_file(path.join(draft))?;
         }
         let folder = Folder {
-            path: path.into(),
+            path: std::path::absolute(path)?,
             blocks: Blocks::default(),
-            drafts_begun: 0.into(),
+            next_draft: getrandom::u64().map_err(io::Error::other)?.into(),
             reads: Semaphore::new(READS_AT_ONCE).into(),
             writes: Semaphore::new(WRITES_AT_ONCE).into(),
             _lock: lock,
@@ -91,10 +93,11 @@ impl ObjectBackend for DiskBackend {
         beside: Option<&Witness>,
     ) -> io::Result<Option<DiskDraft>> {
         let (folder, target, beside) = (self.0.clone(), file_name(name), beside.cloned());
-        let name = format!("{DRAFT_PREFIX}{}", folder.drafts_begun.fetch_add(1, Relaxed));
+        let name = format!("{DRAFT_PREFIX}{}", folder.next_draft.fetch_add(1, Relaxed));
         let create = move || {
             let Some(within) = folder.open_beside(beside)? else { return Ok(None) };
             let file = direct(within.create_new(&name)?)?;
+            let shared = describe(&file, &folder.path.join(&name))?;
             let unpublished = Arc::new(Unpublished { file, name, within, folder });
             if bytes > PAGE_BYTES as u64 {
                 match rustix::fs::fallocate(&unpublished.file, FallocateFlags::empty(), 0, bytes) {
@@ -102,7 +105,15 @@ impl ObjectBackend for DiskBackend {
                     Err(error) => return Err(error.into()),
                 }
             }
-            Ok(Some(DiskDraft { unpublished, target, bytes, pushed_bytes: 0, filling: None, writing: None }))
+            Ok(Some(DiskDraft {
+                unpublished,
+                shared,
+                target,
+                bytes,
+                pushed_bytes: 0,
+                filling: None,
+                writing: None,
+            }))
         };
         spawn_blocking(create).await?
     }
@@ -166,6 +177,7 @@ impl ObjectBackend for DiskBackend {
 /// Fills one block while the one before it is written.
 pub struct DiskDraft {
     unpublished: Arc<Unpublished>,
+    shared: Option<SharedDraft>,
     target: String,
     bytes: u64,
     pushed_bytes: u64,
@@ -188,6 +200,14 @@ impl Draft for DiskDraft {
         let block = self.filling.get_or_insert_with(|| self.unpublished.folder.blocks.take());
         block[self.pushed_bytes as usize % BLOCK_BYTES..][..piece.len()].copy_from_slice(piece);
         self.pushed_bytes += piece.len() as u64;
+    }
+
+    fn shared(&self) -> Option<SharedDraft> {
+        self.shared.clone()
+    }
+
+    fn note_written_in_place(&mut self, bytes: u64) {
+        self.pushed_bytes += bytes;
     }
 
     /// The last block is left for [`Draft::publish`].
@@ -222,9 +242,12 @@ impl Draft for DiskDraft {
 }
 
 /// Part of a page goes through the page cache. If it were padded and cut off again, the disk would have to read it back.
-fn write_last(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+pub(super) fn write_last(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
     let (pages, rest) = bytes.split_at(bytes.len() - bytes.len() % PAGE_BYTES);
     file.write_all_at(pages, offset)?;
+    if rest.is_empty() {
+        return Ok(());
+    }
     rustix::fs::fcntl_setfl(file, OFlags::empty())?;
     file.write_all_at(rest, offset + pages.len() as u64)
 }
@@ -244,11 +267,11 @@ impl Drop for Unpublished {
     }
 }
 
-async fn turn(turns: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+pub(super) async fn turn(turns: &Arc<Semaphore>) -> OwnedSemaphorePermit {
     turns.clone().acquire_owned().await.expect("it is never closed")
 }
 
-fn direct(file: File) -> io::Result<File> {
+pub(super) fn direct(file: File) -> io::Result<File> {
     match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
         Ok(()) | Err(Errno::INVAL) => Ok(file),
         Err(error) => Err(error.into()),

@@ -32,6 +32,10 @@ impl Gate {
         self.conditions.send_if_modified(|held| std::mem::replace(held, conditions) != conditions);
     }
 
+    pub fn is_capped(&self) -> bool {
+        self.conditions.borrow().write_bytes_per_s.is_some()
+    }
+
     /// Waits out the latency.
     pub async fn pass(&self) -> Result<()> {
         let start = self.env.now();

@@ -8,6 +8,7 @@ mod blocks;
 mod client;
 mod disk;
 mod gate;
+mod in_place;
 mod memory;
 mod server;
 

@@ -11,7 +11,7 @@ use anabranch_model::{Checksum, Error, Result};
 use anabranch_platform::{Env, Listener};
 use anabranch_wire::calls::file_store::{
     BLOCK_BYTES, Delete, FileStoreCall, Get, GetVolume, List, PIECE_BYTES, Piece, Put, UploadId, VolumeId,
-    Wanted,
+    Wanted, WrittenInPlace,
 };
 use anabranch_wire::rpc::{Inbound, Responder, Server};
 use bytes::Bytes;
@@ -25,6 +25,7 @@ use crate::long_term::{check_name, missing};
 const MAX_UPLOADS: usize = 32;
 const MAX_READS: usize = 32;
 const NAMES_PER_REPLY: usize = 4096;
+const MAX_IN_PLACE_BYTES: u64 = 4 * BLOCK_BYTES as u64;
 
 /// A frozen host must not keep its turn from the others for ever.
 const BLOCK_WITHIN: Duration = Duration::from_secs(30);
@@ -46,7 +47,10 @@ pub async fn serve(
     });
     let count_request = env.metrics().report_requests();
     let handle = move |call| {
-        if !matches!(call, FileStoreCall::Piece(_) | FileStoreCall::SetConditions(_)) {
+        if !matches!(
+            call,
+            FileStoreCall::Piece(_) | FileStoreCall::WrittenInPlace(_) | FileStoreCall::SetConditions(_)
+        ) {
             count_request();
         }
         instance.clone().handle(call)
@@ -58,14 +62,20 @@ struct Instance<S> {
     env: Env,
     backend: S,
     gate: Gate,
-    uploads: Mutex<BTreeMap<UploadId, mpsc::Sender<Inbound<Piece>>>>,
+    uploads: Mutex<BTreeMap<UploadId, mpsc::Sender<Delivery>>>,
     upload_turns: Semaphore,
     read_turns: Semaphore,
 }
 
+enum Delivery {
+    Piece(Inbound<Piece>),
+    InPlace(Inbound<WrittenInPlace>),
+}
+
 struct Upload<'a> {
     id: UploadId,
-    pieces: mpsc::Receiver<Inbound<Piece>>,
+    is_in_place: bool,
+    pieces: mpsc::Receiver<Delivery>,
     caller: &'a Responder<Put>,
 }
 
@@ -77,12 +87,9 @@ impl<S: ObjectBackend> Instance<S> {
                 self.gate.set(call.request.0);
                 return call.responder.reply(&());
             }
-            FileStoreCall::Piece(piece) => {
-                // A piece that was not asked for is dropped.
-                if let Some(upload) = self.uploads.lock().get(&piece.request.upload) {
-                    upload.try_send(piece).ok();
-                }
-                return;
+            FileStoreCall::Piece(call) => return self.deliver(call.request.upload, Delivery::Piece(call)),
+            FileStoreCall::WrittenInPlace(call) => {
+                return self.deliver(call.request.upload, Delivery::InPlace(call));
             }
             FileStoreCall::Put(Inbound { request, responder, .. }) => env.spawn(async move {
                 match self.put(&request, &responder).await {
@@ -112,13 +119,20 @@ impl<S: ObjectBackend> Instance<S> {
         task.detach();
     }
 
+    /// What was not asked for is dropped.
+    fn deliver(&self, upload: UploadId, delivery: Delivery) {
+        if let Some(upload) = self.uploads.lock().get(&upload) {
+            upload.try_send(delivery).ok();
+        }
+    }
+
     async fn put(&self, put: &Put, caller: &Responder<Put>) -> Result<()> {
         check_name(&put.name)?;
         let (id, (sender, pieces)) = (UploadId(self.env.random()), mpsc::channel(BLOCK_BYTES / PIECE_BYTES));
         self.uploads.lock().insert(id, sender);
         let draft = tokio::select! {
             biased;
-            draft = self.receive(put, Upload { id, pieces, caller }) => draft,
+            draft = self.receive(put, Upload { id, is_in_place: false, pieces, caller }) => draft,
             () = caller.left() => Err(Error::Unavailable("the put was given up".into())),
         };
         self.uploads.lock().remove(&id);
@@ -137,14 +151,21 @@ impl<S: ObjectBackend> Instance<S> {
             .await
             .map_err(unavailable)?;
         let mut draft = draft.ok_or_else(|| missing(witness.unwrap_or_default()))?;
-        for start in (0..put.bytes.max(1)).step_by(BLOCK_BYTES) {
-            let bytes = (put.bytes - start).min(BLOCK_BYTES as u64);
+        let mut start = 0;
+        loop {
+            // What is written in place takes no memory here, so only a cap needs it divided.
+            let is_divided = !upload.is_in_place || self.gate.is_capped();
+            let bytes =
+                (put.bytes - start).min(if is_divided { BLOCK_BYTES as u64 } else { MAX_IN_PLACE_BYTES });
             self.gate.spend(bytes as usize).await?;
             let pulled = self.env.timeout(BLOCK_WITHIN, upload.pull(start..start + bytes, &mut draft)).await;
             pulled.ok_or_else(|| Error::Unavailable(format!("{} stopped arriving", put.name)))??;
             draft.end_block().await.map_err(unavailable)?;
+            start += bytes;
+            if start == put.bytes {
+                return Ok(draft);
+            }
         }
-        Ok(draft)
     }
 
     async fn get(&self, Get { name, range }: Get) -> Result<Bytes> {
@@ -197,16 +218,33 @@ impl<S: ObjectBackend> Instance<S> {
 
 impl Upload<'_> {
     async fn pull(&mut self, mut range: Range<u64>, draft: &mut impl Draft) -> Result<()> {
-        self.caller.push(&Wanted { upload: self.id, bytes: (range.end - range.start) as usize }, &[])?;
+        let (bytes, shared) = ((range.end - range.start) as usize, draft.shared());
+        let is_shared = shared.is_some();
+        self.caller
+            .push(&Wanted { upload: self.id, bytes, draft: shared.filter(|_| range.start == 0) }, &[])?;
+        let damaged = || Error::Unavailable("an object was damaged on its way to the file store".into());
         // Answered together, so that the block costs one system call.
         let mut unanswered = Vec::new();
         while !range.is_empty() {
             let Inbound { request, body, responder } =
-                self.pieces.recv().await.expect("the upload is listed");
+                match self.pieces.recv().await.expect("the upload is listed") {
+                    Delivery::Piece(piece) if !self.is_in_place => piece,
+                    Delivery::InPlace(call)
+                        if is_shared
+                            && call.request.range == range
+                            && (self.is_in_place || range.start == 0) =>
+                    {
+                        self.is_in_place = true;
+                        draft.note_written_in_place(bytes as u64);
+                        call.responder.reply(&());
+                        return Ok(());
+                    }
+                    Delivery::Piece(_) | Delivery::InPlace(_) => return Err(damaged()),
+                };
             let expected =
                 (range.start, (range.end - range.start).min(PIECE_BYTES as u64), Checksum::of(&body));
             if (request.offset, body.len() as u64, request.checksum) != expected {
-                return Err(Error::Unavailable("an object was damaged on its way to the file store".into()));
+                return Err(damaged());
             }
             draft.push(&body);
             range.start += body.len() as u64;

@@ -1,7 +1,8 @@
 //! What hosts and operators ask of the file store.
 //!
 //! The store *pulls* an object: it asks for each block when it has the memory and the bandwidth for it. So a
-//! stalled put occupies no socket, and goes on the moment that it may.
+//! stalled put occupies no socket, and goes on the moment that it may. A caller on the same machine may write the
+//! bytes into the store's file itself, and then only says that it has.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -18,10 +19,11 @@ crate::service! {
         5: Delete -> (),
         6: SetConditions -> (),
         7: GetVolume -> VolumeId,
+        8: WrittenInPlace -> (),
     }
 }
 
-/// The most that one [`Get`] or one [`Wanted`] spans.
+/// The most that one [`Get`] spans, or one [`Wanted`] unless the last was [`WrittenInPlace`].
 pub const BLOCK_BYTES: usize = 2 << 20;
 
 /// Asked for as a stream, which ends without an error once the object is durable.
@@ -66,6 +68,25 @@ pub struct UploadId(pub u64);
 pub struct Wanted {
     pub upload: UploadId,
     pub bytes: usize,
+    /// Only with the first, and only if the object will be a file.
+    pub draft: Option<SharedDraft>,
+}
+
+/// The file that becomes an object. No other ever has its name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SharedDraft {
+    /// The boot of the store's kernel. A sync covers the writes of all its processes, and of no others.
+    pub kernel: String,
+    pub path: String,
+    pub device: u64,
+    pub inode: u64,
+}
+
+/// All that was [`Wanted`] is in the [`SharedDraft`], and has yet to be synced. The reply is as for a [`Piece`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WrittenInPlace {
+    pub upload: UploadId,
+    pub range: Range<u64>,
 }
 
 /// The most that one [`Piece`] holds. Only the last of a block holds less.

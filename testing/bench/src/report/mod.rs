@@ -143,7 +143,8 @@ impl Report {
             cross_zone_bytes_per_byte: ratio(notes.cross_zone_bytes as f64, event_bytes as f64),
             storage_requests_per_gb: ratio(notes.storage_requests as f64, event_bytes as f64 / 1e9),
             log_bytes_per_byte: written_per_byte(Program::LogServer),
-            long_term_bytes_per_byte: written_per_byte(Program::FileStore),
+            // A host writes to a disk only into the drafts of a file store on its own machine.
+            long_term_bytes_per_byte: written_per_byte(Program::FileStore) + written_per_byte(Program::Host),
             processes: notes.processes.clone(),
             timeline: Timeline::new(samples, &notes.shapes, &notes.takeovers),
         };
