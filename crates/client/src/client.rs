@@ -75,6 +75,7 @@ impl Client {
             segments,
             settings,
             partitions: None,
+            topic: Default::default(),
         };
         let map = self.hosts.change(request).await?;
         Ok(self.share(name, map, None))

@@ -349,7 +349,9 @@ impl Stream {
         let (hosts, name) = (self.hosts(), self.name().clone());
         let map = match self.partitions() {
             None => hosts.call_hedged(&OpenStream { name }, probe).await,
-            Some(_) => Box::pin(hosts.call_hedged(&OpenTopic { name }, probe)).await.map(|topic| topic.map),
+            Some(_) => Box::pin(hosts.call_hedged(&OpenTopic { name, lists_cuts: false }, probe))
+                .await
+                .map(|topic| topic.map),
         };
         map.ok().filter(|map| map.stream == self.id()).map(|map| self.0.map_cache.learn(map));
     }

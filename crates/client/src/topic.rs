@@ -7,7 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{Address, Error, Event, Position, Result, StreamMap, StreamName, StreamSettings};
-use anabranch_wire::calls::control::{CreateStream, ExpireTopic, OpenStream, OpenTopic, TopicDescription};
+use anabranch_wire::calls::control::{
+    ChangeTopic, CreateStream, ExpireTopic, OpenStream, OpenTopic, TopicChange, TopicDescription,
+    TopicSettings,
+};
 use anabranch_wire::calls::events::{CallListener, GetKafkaAddress};
 use bytes::Bytes;
 
@@ -27,11 +30,30 @@ impl Client {
         segments: Option<u32>,
         settings: StreamSettings,
     ) -> Result<Stream> {
+        self.create_topic_with(name, partitions, segments, settings, TopicSettings::default()).await
+    }
+
+    /// For a Kafka listener.
+    #[doc(hidden)]
+    pub async fn create_topic_with(
+        &self,
+        name: &str,
+        partitions: u32,
+        segments: Option<u32>,
+        settings: StreamSettings,
+        topic: TopicSettings,
+    ) -> Result<Stream> {
         let name: StreamName = name.parse()?;
         let segments = segments.unwrap_or(partitions.min(MOST_FIRST_SEGMENTS).next_power_of_two());
         let partitions = Some(partitions);
-        let request =
-            |request_id| CreateStream { request_id, name: name.clone(), segments, settings, partitions };
+        let request = |request_id| CreateStream {
+            request_id,
+            name: name.clone(),
+            segments,
+            settings,
+            partitions,
+            topic: topic.clone(),
+        };
         let map = self.hosts.change(request).await?;
         Ok(self.share(name, map, partitions))
     }
@@ -39,7 +61,12 @@ impl Client {
     /// For a Kafka listener. It refuses any other stream.
     #[doc(hidden)]
     pub async fn topic(&self, name: &str) -> Result<(Stream, TopicDescription)> {
-        let request = OpenTopic { name: name.parse()? };
+        self.open_topic(OpenTopic { name: name.parse()?, lists_cuts: false }).await
+    }
+
+    /// The same.
+    #[doc(hidden)]
+    pub async fn open_topic(&self, request: OpenTopic) -> Result<(Stream, TopicDescription)> {
         let topic = self.hosts.query(&request).await?;
         Ok((self.share(request.name, topic.map.clone(), Some(topic.partitions())), topic))
     }
@@ -69,6 +96,14 @@ impl Stream {
         self.hosts().ask(&ExpireTopic { cut, offsets }).await
     }
 
+    /// For a Kafka listener.
+    #[doc(hidden)]
+    pub async fn change_topic(&self, change: TopicChange) -> Result<()> {
+        self.hosts()
+            .change(|request_id| ChangeTopic { request_id, stream: self.id(), change: change.clone() })
+            .await
+    }
+
     /// A group shares out keys and keeps state by their hashes, which do not say where a topic's records are.
     pub(crate) fn require_not_topic(&self) -> Result<()> {
         let refusal = || format!("{} is a topic, which no stage or sink can read; use a reader", self.name());
@@ -92,7 +127,12 @@ pub async fn open_either(
 ) -> Result<(StreamMap, Option<u32>)> {
     match hosts.query_until(&OpenStream { name: name.clone() }, deadline, Wait::Suspicious).await {
         Err(Error::IsTopic(name)) => {
-            let topic = Box::pin(hosts.query_until(&OpenTopic { name }, deadline, Wait::Suspicious)).await?;
+            let topic = Box::pin(hosts.query_until(
+                &OpenTopic { name, lists_cuts: false },
+                deadline,
+                Wait::Suspicious,
+            ))
+            .await?;
             Ok((topic.map.clone(), Some(topic.partitions())))
         }
         map => Ok((map?, None)),

@@ -8,7 +8,7 @@
 //! | `connection`, `request`, `memory` | frames, their order, and the limits on what clients can make a listener hold |
 //! | `sasl`, `access`, `places` | who a client is, what it may do, and how many connections it may have |
 //! | `api` | one file for each of Kafka's calls. Every request passes through `api::take` |
-//! | `brokers`, `topics` | what is known of the cluster, which may be a little old |
+//! | `brokers`, `topics`, `configs` | what is known of the cluster, which may be a little old |
 //! | `partition` | counts a partition's records, and stores each producer's batch once |
 //! | `coordinators` | the fenced log that keeps groups and transactional ids |
 //! | `groups` | consumer groups, and their offsets |
@@ -19,6 +19,7 @@ mod api;
 mod broker;
 mod brokers;
 mod cached;
+mod configs;
 mod connection;
 #[allow(dead_code, unused_imports, reason = "transactions are about to use it")]
 mod coordinators;

@@ -3,45 +3,88 @@
 //! The controller finds the cut before which all has expired, as for any stream. But it moves a topic's head there only
 //! once it is told each partition's offset at that cut, and keeps those with the head. They are all that cannot be
 //! counted again. Any listener would find the same, so it does not matter if two do this at once.
+//!
+//! Once records have been deleted, it offers other cuts too. The head moves to one before which every partition has only those.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anabranch_client::{ReadOptions, Start};
+use anabranch_client::{ReadOptions, Start, Stream, TopicDescription};
+use anabranch_model::{Position, StreamName};
 use anabranch_records::StoredBatch;
+use anabranch_wire::calls::control::OpenTopic;
 
 use crate::broker::Broker;
 use crate::failure::{Failure, Outcome};
 use crate::tuning::{RETENTION_BUFFER_BYTES, RETENTION_PATIENCE};
 
 pub async fn run(broker: Arc<Broker>) {
+    let mut tried = BTreeMap::new();
     loop {
         broker.env.sleep_roughly(broker.settings.upkeep_interval).await;
-        let streams = broker.client.streams().await.unwrap_or_default();
-        let topics = streams.iter().filter(|it| it.partitions.is_some());
-        for topic in topics.filter(|it| it.settings.retention != Default::default()) {
-            if let Err(failure) = expire(&broker, topic.name.as_str()).await {
+        let mut topics = broker.client.streams().await.unwrap_or_default();
+        topics.retain(|it| it.partitions.is_some() && it.compaction.is_none());
+        let mut earlier = std::mem::take(&mut tried);
+        for name in topics.into_iter().map(|topic| topic.name) {
+            let last = earlier.remove(&name).unwrap_or_default();
+            if let Err(failure) = expire(&broker, &name, tried.entry(name.clone()).or_insert(last)).await {
                 broker.env.count("kafka_retention_failed");
-                tracing::warn!(topic = %topic.name, ?failure, "cannot count a topic's expired records, so they stay");
+                tracing::warn!(topic = %name, ?failure, "cannot count a topic's expired records, so they stay");
             }
         }
     }
 }
 
-async fn expire(broker: &Broker, name: &str) -> Outcome<()> {
+/// The first cut that has been found to have records before it that are not deleted, and the offsets there.
+type Obstacle = Option<(Position, Vec<i64>)>;
+
+async fn expire(broker: &Broker, name: &StreamName, obstacle: &mut Obstacle) -> Outcome<()> {
     let brokers = broker.brokers.fresh().await?;
-    if brokers.chosen_for(name.as_bytes()).id != brokers.own {
+    if brokers.chosen_for(name.as_str().as_bytes()).id != brokers.own {
         return Ok(());
     }
-    let (stream, topic) = broker.client.topic(name).await?;
-    let Some(cut) = topic.expired else { return Ok(()) };
+    let (stream, topic) =
+        broker.client.open_topic(OpenTopic { name: name.clone(), lists_cuts: true }).await?;
+    let is_deleted =
+        |offsets: &[i64]| offsets.iter().zip(&topic.first_offsets).all(|(offset, first)| offset <= first);
+    let mut reached = (topic.head.clone(), topic.head_offsets.clone());
+    if let Some(cut) = &topic.expired {
+        reached = count(broker, &stream, &topic, reached, cut).await?;
+    }
+    for cut in topic.cuts.iter().filter(|_| topic.expired.is_none()) {
+        let counted = match obstacle.take_if(|(known, _)| known == cut) {
+            Some(counted) => counted,
+            None => count(broker, &stream, &topic, reached.clone(), cut).await?,
+        };
+        if !is_deleted(&counted.1) {
+            *obstacle = Some(counted);
+            break;
+        }
+        reached = counted;
+    }
+    if reached.0 != topic.head {
+        stream.expire_topic(reached.0, reached.1).await?;
+        broker.env.count("kafka_records_expired");
+    }
+    Ok(())
+}
+
+/// Takes the partitions' offsets from one cut to a later one.
+async fn count(
+    broker: &Broker,
+    stream: &Stream,
+    topic: &TopicDescription,
+    (from, mut offsets): (Position, Vec<i64>),
+    cut: &Position,
+) -> Outcome<(Position, Vec<i64>)> {
     let options = ReadOptions {
-        from: Start::At(topic.head),
+        from: Start::At(from),
         until: Some(cut.clone()),
         buffer_bytes: RETENTION_BUFFER_BYTES,
         keeps_batches: true,
         ..Default::default()
     };
-    let (mut reader, mut offsets) = (stream.reader(options).await?, topic.head_offsets);
+    let mut reader = stream.reader(options).await?;
     let stalled = || Failure::try_again("the topic cannot be read at present");
     while let Some(events) =
         broker.env.timeout(RETENTION_PATIENCE, reader.next_batch()).await.ok_or_else(stalled)??
@@ -56,7 +99,5 @@ async fn expire(broker: &Broker, name: &str) -> Outcome<()> {
             }
         }
     }
-    stream.expire_topic(cut, offsets).await?;
-    broker.env.count("kafka_records_expired");
-    Ok(())
+    Ok((cut.clone(), offsets))
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anabranch_client::{Client, Stream, TopicDescription};
-use anabranch_model::{Error, Place, Result, Retention, Right, StreamName, StreamSettings};
+use anabranch_model::{Error, Place, Result, Right, StreamName, StreamSettings};
 use anabranch_platform::Env;
 use anabranch_records::{COORDINATORS_STREAM, Partition};
 use futures::FutureExt;
@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use crate::CHECKPOINTS_STREAM;
 use crate::access::Caller;
 use crate::cached::Cached;
+use crate::configs::Configs;
 use crate::failure::{Failure, Outcome};
 use crate::partition::Checkpoint;
 use crate::tuning::IDLE_PARTITION_TIMEOUT;
@@ -30,7 +31,12 @@ impl Topic {
             .ok_or_else(|| Failure::new(Code::UnknownTopicOrPartition, missing()))
     }
 
-    /// Where a partition's oldest record is.
+    /// Kafka's clients get no record before this.
+    pub fn first_offset(&self, partition: Partition) -> i64 {
+        self.description.first_offsets[partition.index() as usize]
+    }
+
+    /// Where a partition's oldest record is, even if that has been deleted.
     pub fn head(&self, partition: Partition) -> Checkpoint {
         let TopicDescription { head, head_offsets, .. } = &self.description;
         let place = Place::overlapping(&head.places, partition.keys())[0];
@@ -103,10 +109,11 @@ impl Topics {
         client: &Client,
         name: &str,
         partitions: u32,
-        retention: Retention,
+        configs: &Configs,
     ) -> Outcome<()> {
+        let (retention, topic) = configs.to_settings(partitions);
         let (name, settings) = (parse_name(name)?, StreamSettings { retention, ..Default::default() });
-        client.create_topic(name.as_str(), partitions, None, settings).await?;
+        client.create_topic_with(name.as_str(), partitions, None, settings, topic).await?;
         self.forget(&name);
         Ok(())
     }

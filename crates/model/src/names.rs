@@ -7,9 +7,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChangelogName, Error, Result};
+use crate::{ChangelogName, Checksum, Error, Result};
 
 const MAX_NAME_BYTES: usize = 200;
+/// As in Kafka.
+const MAX_TOPIC_NAME_BYTES: usize = 249;
 const MAX_HOST_BYTES: usize = 253;
 
 macro_rules! name {
@@ -99,6 +101,20 @@ name!(
     check_address
 );
 
+impl StreamName {
+    /// Fails if only a topic can have it. Any other stream's name may become part of a changelog's.
+    pub fn require_plain(&self) -> Result<()> {
+        let rule = self.as_changelog().map_or_else(|| check_name(&self.0), |_| Ok(()));
+        rule.map_err(|rule| Error::Invalid(format!("{:?} is not a valid stream name: {rule}", self.0)))
+    }
+
+    /// A client of release 0.3.0 could not read a list that had a name which only a topic can have. So it is shown another.
+    pub fn for_older_clients(&self) -> Self {
+        let stand_in = || format!("topic-{:08x}-{self:.150}", Checksum::of(self.0.as_bytes()).0).into();
+        self.require_plain().map_or_else(|_| Self(stand_in()), |()| self.clone())
+    }
+}
+
 impl Address {
     /// Without the brackets of an IPv6 address.
     pub fn host(&self) -> &str {
@@ -111,15 +127,22 @@ fn check_stream_name(text: &str) -> Result<(), &'static str> {
         Some(changelog) if changelog.sources().count() <= crate::MAX_SOURCES => {
             changelog.sources().chain([changelog.group]).chain(changelog.owner).try_for_each(check_name)
         }
-        _ => check_name(text),
+        _ if is_name(text, MAX_TOPIC_NAME_BYTES, "_") => Ok(()),
+        _ => Err(
+            "use 1 to 200 letters, digits, '.', '_' or '-', starting with a letter or a digit. A topic's can have \
+                  249, and start with '_'",
+        ),
     }
 }
 
+fn is_name(text: &str, most_bytes: usize, other_starts: &str) -> bool {
+    text.len() <= most_bytes
+        && text.starts_with(|c: char| c.is_ascii_alphanumeric() || other_starts.contains(c))
+        && text.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c))
+}
+
 fn check_name(text: &str) -> Result<(), &'static str> {
-    let valid = text.len() <= MAX_NAME_BYTES
-        && text.starts_with(|c: char| c.is_ascii_alphanumeric())
-        && text.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
-    valid
+    is_name(text, MAX_NAME_BYTES, "")
         .then_some(())
         .ok_or("use 1 to 200 letters, digits, '.', '_' or '-', starting with a letter or a digit")
 }

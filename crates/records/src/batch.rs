@@ -14,7 +14,7 @@ use anabranch_model::{Checksum, MAX_PAYLOAD_BYTES};
 use bytes::{BufMut, Bytes, BytesMut};
 
 use crate::codec::{Codec, MAX_UNPACKED_BYTES};
-use crate::record::{self, Parts, Records};
+use crate::record::{self, Parts, Record, Records};
 
 /// It leaves room in an event for the header that a listener adds.
 pub const MAX_BATCH_BYTES: usize = MAX_PAYLOAD_BYTES - 64;
@@ -214,11 +214,45 @@ impl Batch {
         (id >= 0).then(|| Producer { id, epoch: i16::from_be_bytes(self.field(EPOCH_AT)), first, last })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.len() == RECORDS_AT
+    }
+
+    /// The same offsets, with only some of the records. One that is unsound, which no listener stores, stays as it is.
+    pub(crate) fn keeping(&self, mut keeps: impl FnMut(&Record) -> bool) -> Result<Self, Flaw> {
+        let Ok(mut records) = self.records() else { return Ok(self.clone()) };
+        let (all, mut kept, mut count) = (records.unpacked.clone(), Vec::new(), 0);
+        while let (start, Some(record)) = (all.len() - records.bytes(), records.next()) {
+            let Ok(record) = record else { return Ok(self.clone()) };
+            if keeps(&record) {
+                kept.put_slice(&all[start..all.len() - records.bytes()]);
+                count += 1;
+            }
+        }
+        if kept.len() == all.len() {
+            return Ok(self.clone());
+        }
+        // Its producer may have packed it harder than its codec does by default.
+        let codecs = if kept.is_empty() { [Codec::None; 2] } else { [self.codec()?, Codec::Zstd] };
+        for (codec, is_last_resort) in codecs.into_iter().zip([false, true]) {
+            let mut bytes = [&self.0[..RECORDS_AT], &codec.pack(&kept, is_last_resort)].concat();
+            (&mut bytes[ATTRIBUTES_AT..]).put_i16(self.attributes() & !CODEC_BITS | codec as i16);
+            (&mut bytes[COUNT_AT..]).put_i32(count);
+            if bytes.len() <= MAX_BATCH_BYTES {
+                return Ok(Self::finish(bytes));
+            }
+        }
+        Err(Flaw::TooLarge)
+    }
+
+    fn codec(&self) -> Result<Codec, Flaw> {
+        Codec::ALL.get((self.attributes() & CODEC_BITS) as usize).copied().ok_or(Flaw::UnknownCodec)
+    }
+
     /// Decompresses it.
     pub fn records(&self) -> Result<Records, Flaw> {
-        let codec = Codec::ALL.get((self.attributes() & CODEC_BITS) as usize).ok_or(Flaw::UnknownCodec)?;
         let base_time_ms = i64::from_be_bytes(self.field(BASE_TIME_AT));
-        Ok(Records { unpacked: codec.unpack(self.0.slice(RECORDS_AT..))?, base_time_ms })
+        Ok(Records { unpacked: self.codec()?.unpack(self.0.slice(RECORDS_AT..))?, base_time_ms })
     }
 
     fn attributes(&self) -> i16 {

@@ -1,6 +1,6 @@
-//! Unpacks a batch's records, in no more memory than the limit, whatever its bytes claim.
+//! Packs a batch's records, and unpacks them in no more memory than the limit, whatever its bytes claim.
 
-use std::io::Read;
+use std::io::{Read, Write};
 
 use bytes::{Buf, Bytes};
 
@@ -24,6 +24,24 @@ pub(crate) enum Codec {
 impl Codec {
     /// In the order of their numbers.
     pub const ALL: [Self; 5] = [Self::None, Self::Gzip, Self::Snappy, Self::Lz4, Self::Zstd];
+
+    pub fn pack(self, records: &[u8], as_small_as_can_be: bool) -> Vec<u8> {
+        let packed = match self {
+            Self::None => Ok(records.to_vec()),
+            Self::Gzip => {
+                let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
+                encoder.write_all(records).and_then(|()| encoder.finish())
+            }
+            Self::Snappy => snap::raw::Encoder::new().compress_vec(records).map_err(Into::into),
+            Self::Lz4 => {
+                let frame = lz4_flex::frame::FrameInfo::new().block_size(lz4_flex::frame::BlockSize::Max64KB);
+                let mut encoder = lz4_flex::frame::FrameEncoder::with_frame_info(frame, Vec::new());
+                encoder.write_all(records).and_then(|()| Ok(encoder.finish()?))
+            }
+            Self::Zstd => zstd::bulk::compress(records, if as_small_as_can_be { 19 } else { 0 }),
+        };
+        packed.expect("anything can be compressed into memory")
+    }
 
     pub fn unpack(self, packed: Bytes) -> Result<Bytes, Flaw> {
         let unpacked = match self {

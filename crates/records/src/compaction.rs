@@ -1,16 +1,89 @@
-//! Which events of a compacted stream are versions of one thing.
+//! Which events of a compacted stream are versions of one thing, and what a pass leaves of a topic's batch.
+//!
+//! In a topic the versions are records. A batch keeps its id and its offsets, so no record's id or offset changes. It stays
+//! even without records if it is its partition's last, which marks the end, or its producer's last, which shows a retry
+//! for what it is.
 
-use anabranch_model::{Event, StreamName};
+use std::collections::BTreeMap;
+
+use anabranch_model::{Error, Event, Result, StreamName};
+
+use crate::{Partition, Record, StoredBatch};
 
 /// The log of Kafka's coordinators. The events of one of its shards share a routing key, which keeps them in order.
 pub const COORDINATORS_STREAM: &str = "kafka-listeners.coordinators";
 /// Names the row that an event of that log replaces.
 pub const ROW_HEADER: &str = "row";
 
-/// Of the events that have one key and one of these, compaction keeps the last.
-pub fn subkey_in(stream: &StreamName) -> fn(&Event) -> &[u8] {
-    match stream.as_str() {
-        COORDINATORS_STREAM => |event| event.header(ROW_HEADER).unwrap_or_default(),
-        _ => |_| &[],
+/// What tells apart the things whose versions have one routing key.
+#[derive(Clone, Copy)]
+pub enum Subkeys {
+    None,
+    Rows,
+    Records,
+}
+
+/// A version in a topic's event.
+pub enum Version<'a> {
+    /// The batch, as a version of its partition's or its producer's latest. It has two of these, which come first.
+    Batch,
+    Record(&'a Record),
+}
+
+impl Subkeys {
+    pub fn of(stream: &StreamName, is_topic: bool) -> Self {
+        match stream.as_str() {
+            _ if is_topic => Self::Records,
+            COORDINATORS_STREAM => Self::Rows,
+            _ => Self::None,
+        }
+    }
+
+    /// Gives the whole key of each version that the event has. Of those with one key, a pass keeps the last.
+    pub fn for_each_key(self, event: &Event, mut note: impl FnMut(&[u8])) {
+        let mut note_under = |kind: u8, subkey: &[u8]| note(&[event.key(), &[kind], subkey].concat());
+        match self {
+            Self::None => note(event.key()),
+            Self::Rows => note_under(0, event.header(ROW_HEADER).unwrap_or_default()),
+            Self::Records => {
+                let Some(StoredBatch { batch, link, .. }) = StoredBatch::from_event(event) else { return };
+                note_under(0, &[]);
+                match link.and(batch.producer()) {
+                    Some(producer) => note_under(1, &producer.id.to_le_bytes()),
+                    None => note_under(0, &[]),
+                }
+                for record in batch.records().unwrap_or_default().map_while(|record| record.ok()) {
+                    note_under(2 + u8::from(record.key.is_none()), record.key.as_deref().unwrap_or_default());
+                }
+            }
+        }
+    }
+}
+
+/// Takes a topic's events from its start, in order, and writes into each batch that stays where it begins.
+#[derive(Default)]
+pub struct Thinner {
+    ends: BTreeMap<Partition, i64>,
+}
+
+impl Thinner {
+    /// What is left of the event. `keeps` is asked about each version, in the order of [`Subkeys::for_each_key`].
+    pub fn thin(
+        &mut self,
+        event: &Event,
+        least_offset: i64,
+        mut keeps: impl FnMut(Version) -> bool,
+    ) -> Result<Option<Event>> {
+        let Some(stored) = StoredBatch::from_event(event) else { return Ok(Some(event.clone())) };
+        let end = self.ends.entry(stored.partition).or_default();
+        let first_offset = stored.first_offset_after(least_offset.max(*end));
+        *end = first_offset.saturating_add(stored.batch.offsets());
+        let is_latest = keeps(Version::Batch) | keeps(Version::Batch);
+        let thinned = stored.batch.keeping(|record| keeps(Version::Record(record)));
+        let batch = thinned.map_err(|flaw| Error::Invalid(format!("cannot compact a batch: {flaw}")))?;
+        if batch.is_empty() && !is_latest {
+            return Ok(None);
+        }
+        StoredBatch { batch: batch.at_offset(first_offset), ..stored }.to_event_at(event.time()).map(Some)
     }
 }

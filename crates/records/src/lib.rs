@@ -14,7 +14,7 @@ mod tests;
 
 pub use batch::{Batch, Flaw, MAX_BATCH_BYTES, Producer};
 pub use codec::MAX_UNPACKED_BYTES;
-pub use compaction::{COORDINATORS_STREAM, ROW_HEADER, subkey_in};
+pub use compaction::{COORDINATORS_STREAM, ROW_HEADER, Subkeys, Thinner, Version};
 pub use partition::{MAX_PARTITIONS, Partition};
 pub use record::{Record, RecordHeaders, Records};
 pub use stored::{StoredBatch, place};

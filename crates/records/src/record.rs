@@ -5,6 +5,7 @@
 //! header:  name | value
 //! ```
 
+use anabranch_model::Timestamp;
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::Flaw;
@@ -25,6 +26,12 @@ pub struct Record {
 }
 
 impl Record {
+    /// Its time, given that of its batch's event. A native writer's has the microseconds.
+    pub fn time_in(&self, event: Timestamp) -> Timestamp {
+        let time_ms = self.time_ms.max(0) as u64;
+        if event.0 / 1000 == time_ms { event } else { Timestamp(time_ms.saturating_mul(1000)) }
+    }
+
     pub fn headers(&self) -> RecordHeaders<'_> {
         RecordHeaders(&self.headers)
     }

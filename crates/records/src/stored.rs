@@ -38,7 +38,7 @@ impl StoredBatch {
         self.to_event_at(Timestamp(time_ms.saturating_mul(1000)))
     }
 
-    fn to_event_at(&self, time: Timestamp) -> Result<Event> {
+    pub(crate) fn to_event_at(&self, time: Timestamp) -> Result<Event> {
         let link = self.link.map(u64::to_le_bytes);
         let header = link.as_ref().map(|link| (LINK, &link[..]));
         let (key, payload) = (self.partition.routing_key(), self.batch.padded());

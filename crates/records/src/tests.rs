@@ -145,3 +145,19 @@ fn a_batch_keeps_its_offset_when_earlier_ones_are_lost() {
     assert_eq!([5, 10, 12].map(|end| expecting(10).first_offset_after(end)), [10, 10, 12]);
     assert_eq!(expecting(i64::MAX).first_offset_after(3), 3);
 }
+
+#[test]
+fn a_thinned_batch_keeps_its_codec_its_offsets_and_its_records_deltas() {
+    for sent in in_every_packing(&[b"zero", &[1; 100_000], b"two", b"three"]) {
+        let whole = Batch::from_producer(sent).unwrap().at_offset(9);
+        let thinned = whole.keeping(|record| [1, 2].contains(&record.offset_delta)).unwrap();
+        assert!(thinned.records().unwrap().eq(whole.records().unwrap().skip(1).take(2)));
+        assert_eq!(
+            (thinned.first_offset(), thinned.end_offset(), thinned.bytes()[22]),
+            (9, 13, whole.bytes()[22])
+        );
+        let emptied = thinned.keeping(|_| false).unwrap();
+        assert!(emptied.is_empty() && !emptied.is_compressed() && emptied.end_offset() == 13);
+        assert_eq!(Batch::parse(emptied.bytes().clone()), Ok(emptied));
+    }
+}

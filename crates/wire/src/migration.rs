@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use anabranch_model::{Level, Timestamp};
+use anabranch_model::{Level, StreamName, Timestamp};
 use anabranch_schema::Changes;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,10 @@ fn changes() -> Changes {
         // Only nodes send these.
         .ignores("Beacon")
         .added("CreateStream", "partitions")
+        .added("CreateStream", "topic")
+        .added("PassWork", "restarts")
+        .replaced("StreamName", |name: StreamName| name)
+        .reverted("StreamName", "", |name: StreamName| Some(name.for_older_clients()))
         .added("StreamSummary", "partitions")
         .dispensable("StreamSummary", "partitions")
         .added("GetMarks", "meant")

@@ -364,7 +364,16 @@ impl<'a> Scene<'a> {
         let name = name(caller.dice.pick(&["events", "other"]));
         match caller.dice.below(20) {
             0 => drop(
-                caller.call(CreateStream { request_id, name, segments: 2, settings, partitions: None }).await,
+                caller
+                    .call(CreateStream {
+                        request_id,
+                        name,
+                        segments: 2,
+                        settings,
+                        partitions: None,
+                        topic: Default::default(),
+                    })
+                    .await,
             ),
             1 => drop(caller.call(OpenStream { name }).await),
             2 => drop(caller.call(GetMap { stream, after: epoch }).await),

@@ -39,7 +39,7 @@ enum Action {
         #[arg(long)]
         segments: Option<u32>,
         /// Make it a topic with so many partitions, which Kafka's clients can use too. By default each has a segment, up to 16
-        #[arg(long, conflicts_with = "compact")]
+        #[arg(long)]
         partitions: Option<u32>,
         #[command(flatten)]
         changes: Changes,

@@ -6,6 +6,7 @@
 //! copy is damaged, another would not help. So the compactor says so, and the controller gives up the pass.
 
 mod input;
+mod sieve;
 mod survivors;
 
 use std::collections::BTreeMap;
@@ -16,8 +17,9 @@ use anabranch_model::{
     Address, Error, ErrorKind, KeyRange, NodeName, Offset, Place, Result, StreamId, StreamMap, StreamName,
 };
 use anabranch_platform::{Env, Task};
+use anabranch_records::{Subkeys, Thinner};
 use anabranch_wire::calls::control::{
-    Base, BasePart, FinishPart, GetCompactionWork, PartContents, PartWork, PassFailure, PassWork,
+    FinishPart, GetCompactionWork, PartContents, PartWork, PassFailure, PassWork, Restarts,
 };
 use bytes::BytesMut;
 use futures::FutureExt;
@@ -25,13 +27,14 @@ use tokio::sync::{Semaphore, watch};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::input::Input;
+use self::sieve::Sieve;
 use self::survivors::Survivors;
 use crate::reader::base::with_origin;
 use crate::reader::cursor::Leg;
 use crate::reader::subscription::LegReader;
 use crate::tuning::compaction::*;
 use crate::writer::Buffer;
-use crate::{Client, Settings, StoredEvent, Stream};
+use crate::{Client, Settings, Stream};
 
 /// For a host's process. Applications have no use for it.
 pub struct Compactor {
@@ -54,6 +57,8 @@ struct Job {
     shared: Arc<Shared>,
     stream: StreamId,
     name: StreamName,
+    /// If it is a topic.
+    restarts: Option<Restarts>,
     new_base: Arc<StreamMap>,
     work: PartWork,
     failure: watch::Sender<Option<PassFailure>>,
@@ -99,7 +104,7 @@ fn failures(jobs: &Jobs) -> Vec<PassFailure> {
 fn follow(shared: &Arc<Shared>, passes: Vec<PassWork>, mut earlier: Jobs) -> Jobs {
     earlier.retain(|_, (task, _)| task.now_or_never().is_none());
     let mut jobs = Jobs::new();
-    for PassWork { stream, name, new_base, parts } in passes {
+    for PassWork { stream, name, restarts, new_base, parts } in passes {
         let new_base = Arc::new(new_base);
         for work in parts {
             let id = (new_base.stream, work.cut.range);
@@ -109,6 +114,7 @@ fn follow(shared: &Arc<Shared>, passes: Vec<PassWork>, mut earlier: Jobs) -> Job
                     shared: shared.clone(),
                     stream,
                     name: name.clone(),
+                    restarts: restarts.clone(),
                     new_base: new_base.clone(),
                     work,
                     failure,
@@ -147,7 +153,8 @@ impl Job {
         if written.is_none() {
             let survivors = {
                 let _turn = keys.acquire().await;
-                Survivors::find(self.env(), &self.name, || self.input(), *max_keys).await?
+                let subkeys = Subkeys::of(&self.name, self.restarts.is_some());
+                Survivors::find(self.env(), subkeys, || self.input(), *max_keys).await?
             };
             *written = Some(self.write(&survivors).await?);
             self.env().count("compacted_part_written");
@@ -163,31 +170,22 @@ impl Job {
     /// Gives a digest of what it has committed, too.
     async fn write(&self, survivors: &Survivors) -> Result<(PartContents, u64)> {
         let client = &self.shared.client;
-        let (mut contents, mut digest, mut indexed) = (PartContents::default(), 0, Offset(0));
+        let (mut digest, mut indexed) = (0, Offset(0));
         let (mut transaction, mut renewed) = (client.begin(TRANSACTION_TIMEOUT).await?, self.env().now());
         let base =
             Stream::new(&client.hosts, &Buffer::new(0), self.name.clone(), (*self.new_base).clone(), None);
-        let (old_base, now) = (self.work.old_base.as_ref(), self.env().wall_clock());
-        let is_within_horizon = |event: &StoredEvent| {
-            old_base.is_some_and(|Base { horizon, .. }| {
-                event.is_before(&horizon.cut) && Some(event.time()) <= horizon.latest
-            })
-        };
-        let old_parts = old_base.into_iter().flat_map(|base| &base.parts);
-        contents.intact_from = Some(old_parts.map(BasePart::intact_from).max().unwrap_or_default());
-        let (mut input, mut number) = (self.input(), 0);
+        let mut sieve = Sieve::new(survivors, self.work.old_base.as_ref(), self.env().wall_clock());
+        let (mut input, mut thinner) = (self.input(), Thinner::default());
         let (mut buffer, mut scratch) = (BytesMut::new(), Vec::new());
         while let Some(events) = input.next().await? {
             for event in events {
-                number += 1;
-                let is_outdated =
-                    !survivors.contains(number - 1) || (event.is_tombstone() && is_within_horizon(&event));
-                // Events without a key are not versions of one thing. A stage's state under the empty key is.
+                // A stage's state under the empty key is versions of one thing.
                 let has_key = !event.key().is_empty() || self.name.as_changelog().is_some();
-                if is_outdated && has_key {
-                    contents.intact_from = contents.intact_from.max(Some(event.id().successor()));
-                    continue;
-                }
+                let kept = match &self.restarts {
+                    Some(restarts) => sieve.sift_batch(event, &mut thinner, restarts)?,
+                    None => sieve.sift_event(event, has_key),
+                };
+                let (Some(event), contents) = (kept, &mut sieve.contents) else { continue };
                 // So the index, and what a reader has to skip, both grow with the square root of the part.
                 if contents.length - indexed >= (INDEX_BYTES * contents.length.0).isqrt().max(INDEX_BYTES) {
                     indexed = contents.length;
@@ -196,15 +194,8 @@ impl Job {
                 if buffer.capacity() < event.encoded().len() + 32 {
                     buffer = BytesMut::with_capacity(BUFFER_BYTES);
                 }
-                let (id, event) = (event.id(), with_origin(&event, &mut buffer, &mut scratch));
+                let event = with_origin(&event, &mut buffer, &mut scratch);
                 contents.length += event.encoded().len() as u64;
-                if event.is_tombstone() && has_key {
-                    let end = contents.tombstones_end.get_or_insert_default();
-                    if event.time() <= now {
-                        *end = id.successor();
-                        contents.latest_tombstone = contents.latest_tombstone.max(Some(event.time()));
-                    }
-                }
                 digest = xxh3_64_with_seed(event.encoded(), digest);
                 transaction.write_event(&base, &event).await?;
             }
@@ -213,9 +204,7 @@ impl Job {
                 transaction.renew(TRANSACTION_TIMEOUT).await?;
             }
         }
-        if number != survivors.events() {
-            return Err(Error::Damaged("two readings of the same events differ".into()));
-        }
+        let contents = sieve.finish()?;
         transaction.commit().await?;
         Ok((contents, digest))
     }

@@ -3,40 +3,37 @@
 //! A key is known by a 128-bit hash under a secret of this search, so no writer can make two keys collide. If there are
 //! too many, the input is read once for each slice of the hashes.
 
-use anabranch_model::{Result, StreamName};
+use anabranch_model::Result;
 use anabranch_platform::Env;
+use anabranch_records::Subkeys;
 use rustc_hash::FxHashMap;
 use siphasher::sip128::SipHasher13;
 
 use super::input::Input;
 
-/// One bit for each event of an input, by its number there.
+/// One bit for each version in an input, by its number there. An event is one version, unless it is a topic's.
 #[derive(Default)]
 pub struct Survivors {
     bits: Vec<u64>,
-    events: u64,
+    versions: u64,
 }
 
 impl Survivors {
     pub async fn find(
         env: &Env,
-        stream: &StreamName,
+        subkeys: Subkeys,
         input: impl Fn() -> Input,
         max_keys: usize,
     ) -> Result<Self> {
         let hasher = SipHasher13::new_with_keys(env.secret(), env.secret());
-        let subkey = anabranch_records::subkey_in(stream);
         let (mut survivors, mut latest) = (Self::default(), FxHashMap::default());
         let (mut first, mut width) = (0u64, u64::MAX);
         loop {
             let (mut input, mut number) = (input(), 0u64);
             let is_in_slice = move |hash: u64, width| hash.checked_sub(first).is_some_and(|it| it <= width);
             while let Some(events) = input.next().await? {
-                for event in events {
-                    let hash = match subkey(&event) {
-                        [] => hasher.hash(event.key()).as_u64(),
-                        subkey => hasher.hash(&[event.key(), subkey].concat()).as_u64(),
-                    };
+                let mut note = |key: &[u8]| {
+                    let hash = hasher.hash(key).as_u64();
                     if is_in_slice(hash.0, width) {
                         latest.insert(hash, number);
                     }
@@ -46,9 +43,10 @@ impl Survivors {
                         width /= 2;
                         latest.retain(|hash, _| is_in_slice(hash.0, width));
                     }
-                }
+                };
+                events.iter().for_each(|event| subkeys.for_each_key(event, &mut note));
             }
-            survivors.events = number;
+            survivors.versions = number;
             survivors.bits.resize(number.div_ceil(64) as usize, 0);
             latest
                 .drain()
@@ -61,8 +59,8 @@ impl Survivors {
     }
 
     /// How many the input has.
-    pub fn events(&self) -> u64 {
-        self.events
+    pub fn versions(&self) -> u64 {
+        self.versions
     }
 
     pub fn contains(&self, number: u64) -> bool {

@@ -1,11 +1,11 @@
 //! Gives a topic's records as events, one batch after another.
 //!
-//! A record's id is its batch's, with its index there added to the offset. A batch takes at least a byte for each record,
-//! so no two have the same.
+//! A record's id is its batch's, with its offset's delta added. A batch takes at least a byte for each record, so no two
+//! have the same, and compaction changes none.
 //!
 //! A reader may stop inside a batch, but hosts read only from the start of one. Its position then stays before the batch,
-//! and counts the records that it has had in a *marker*: the place of the hash beside the partition's, which has no events,
-//! is so many bytes further on. So such a position is saved, divided and joined like any other.
+//! and has a *marker*: the place of the hash beside the partition's, which has no events, is at the id of the next
+//! record. So such a position is saved, divided and joined like any other.
 
 use std::collections::BTreeMap;
 
@@ -19,8 +19,8 @@ use crate::tuning::FULL_BATCH_BYTES;
 
 const ONE: BatchLimit = BatchLimit { events: 1, bytes: usize::MAX };
 
-/// How many records to pass over, in each of these partitions' next batch.
-type Skips = BTreeMap<Partition, u64>;
+/// In each of these partitions, the records before this id have been given.
+type Skips = BTreeMap<Partition, EventId>;
 
 #[derive(Default)]
 pub struct Unpacker {
@@ -42,7 +42,7 @@ struct OpenBatch {
     id: EventId,
     commit: Option<anabranch_model::CommitNumber>,
     time: Timestamp,
-    /// How many of its records have been given or passed over.
+    /// Its records with a lower delta have been given or passed over.
     passed: u64,
 }
 
@@ -79,7 +79,9 @@ impl Unpacker {
     fn open(&mut self, event: &StoredEvent) {
         self.batch = StoredBatch::from_event(event).map(|stored| OpenBatch {
             partition: stored.partition,
-            passed: self.skips.remove(&stored.partition).unwrap_or(0),
+            passed: (self.skips.remove(&stored.partition))
+                .filter(|next| next.segment == event.segment)
+                .map_or(0, |next| next.offset.0.saturating_sub(event.offset.0)),
             packed: Some(stored),
             rest: Records::default(),
             id: event.id(),
@@ -95,36 +97,30 @@ impl Unpacker {
         let unreadable =
             |why: String| Error::Invalid(format!("at offset {offset} of segment {segment}, {why}"));
         if let Some(StoredBatch { batch: packed, .. }) = &batch.packed {
-            let mut records = packed.records().map_err(|flaw| unreadable(flaw.to_string()))?;
+            let records = packed.records().map_err(|flaw| unreadable(flaw.to_string()))?;
             if let Some(allowance) = allowance.filter(|_| packed.is_compressed()) {
                 allowance.allow_unpacked(records.bytes())?;
             }
-            records.by_ref().take(batch.passed as usize).for_each(drop);
             (batch.rest, batch.packed) = (records, None);
         }
         loop {
-            let (mut rest, index) = (batch.rest.clone(), batch.passed);
+            let mut rest = batch.rest.clone();
             let Some(record) = rest.next().transpose().map_err(|flaw| unreadable(flaw.to_string()))? else {
                 return Ok(None);
             };
-            let key = record.key.as_deref().unwrap_or_default();
+            let (key, index) = (record.key.as_deref().unwrap_or_default(), u64::from(record.offset_delta));
             let encode = || {
                 let headers =
                     Vec::from_iter(record.headers().map(|(name, value)| (name, value.unwrap_or_default())));
-                let time_ms = record.time_ms.max(0) as u64;
-                // A native writer's event has the microseconds.
-                let time = if batch.time.0 / 1000 == time_ms {
-                    batch.time
-                } else {
-                    Timestamp(time_ms.saturating_mul(1000))
-                };
+                let time = record.time_in(batch.time);
                 NewEvent { key, payload: record.value.as_deref(), headers: &headers, time }
                     .encode(&mut self.buffer)
             };
-            let event = self.key.as_ref().is_none_or(|wanted| wanted == key).then(encode).transpose();
+            let is_wanted = index >= batch.passed && self.key.as_ref().is_none_or(|wanted| wanted == key);
+            let event = is_wanted.then(encode).transpose();
             let event =
                 event.map_err(|error| unreadable(format!("a record needs a Kafka client, since {error}")))?;
-            (batch.rest, batch.passed) = (rest, index + 1);
+            (batch.rest, batch.passed) = (rest, batch.passed.max(index + 1));
             if let Some(event) = event {
                 return Ok(Some(StoredEvent {
                     event,
@@ -181,12 +177,12 @@ pub fn position(reader: &Reader) -> Position {
     let batch = reader.unpacker.as_ref().and_then(|unpacker| unpacker.batch.as_ref());
     position_within(
         reader,
-        batch.filter(|it| it.packed.is_some() || it.rest.bytes() > 0).map(|it| (it.partition, it.passed)),
+        batch.filter(|it| it.packed.is_some() || it.rest.bytes() > 0).map(|it| (it, it.passed)),
     )
 }
 
 /// `passed` says how far it is into the batch that it took last, unless it is past that.
-fn position_within(reader: &Reader, passed: Option<(Partition, u64)>) -> Position {
+fn position_within(reader: &Reader, passed: Option<(&OpenBatch, u64)>) -> Position {
     let mut position = reader.cursor.position().clone();
     let Some(unpacker) = &reader.unpacker else { return position };
     match passed.and(reader.last_read.as_ref()) {
@@ -198,8 +194,19 @@ fn position_within(reader: &Reader, passed: Option<(Partition, u64)>) -> Positio
             .filter(|place| place.range == before.range)
             .for_each(|place| *place = *before),
     }
-    let skips = unpacker.skips.iter().map(|(partition, count)| (*partition, *count));
-    skips.chain(passed).for_each(|(partition, count)| add_marker(&mut position, partition, count));
+    let passed = passed.filter(|(_, count)| *count > 0);
+    if let Some((batch, _)) = passed {
+        // A marker must be in its place's segment, and a place in a base may be several segments behind the next batch.
+        let own = position
+            .places
+            .iter_mut()
+            .filter(|it| it.is_compacted() && it.range.contains(batch.partition.hash()));
+        own.for_each(|place| *place = place.moved_in_base(batch.id));
+    }
+    let open = passed
+        .map(|(batch, count)| (batch.partition, EventId { offset: batch.id.offset + count, ..batch.id }));
+    let skips = unpacker.skips.iter().map(|(partition, next)| (*partition, *next));
+    skips.chain(open).for_each(|(partition, next)| add_marker(&mut position, partition, next));
     position
 }
 
@@ -212,8 +219,10 @@ pub fn unread(reader: &mut Reader, first: &StoredEvent) -> bool {
         Some(it.id) == taken
             && first.id().successor() == EventId { offset: it.id.offset + it.passed, ..it.id }
     };
-    let passed = unpacker.batch.as_ref().filter(is_last_given).map(|it| (it.partition, it.passed - 1));
-    let Some(mut before) = whole_read.or_else(|| Some(position_within(reader, Some(passed?)))) else {
+    let passed = unpacker.batch.as_ref().filter(is_last_given).map(|it| it.passed - 1);
+    let within =
+        || Some(position_within(reader, Some(reader.unpacker.as_ref()?.batch.as_ref().zip(passed)?)));
+    let Some(mut before) = whole_read.or_else(within) else {
         return false;
     };
     let unpacker = unpacker_of(reader);
@@ -233,14 +242,16 @@ fn marker_of(partition: Partition) -> KeyRange {
     KeyRange::new(start, start + 1).expect("there is an even number of hashes")
 }
 
-fn add_marker(position: &mut Position, partition: Partition, count: u64) {
-    let Some(at) = position.places.iter().position(|it| count > 0 && it.range.covers(with_marker(partition)))
+fn add_marker(position: &mut Position, partition: Partition, next: EventId) {
+    let is_before = |place: &Place| place.segment.id == next.segment && place.offset < next.offset;
+    let Some(at) =
+        position.places.iter().position(|it| is_before(it) && it.range.covers(with_marker(partition)))
     else {
         return;
     };
     let (place, marker) = (position.places[at], marker_of(partition));
     let beside = |start, end| KeyRange::new(start, end).map(|range| Place { range, ..place });
-    let marked = Place { range: marker, offset: place.offset + count, ..place };
+    let marked = Place { range: marker, offset: next.offset, ..place };
     let parts =
         [beside(place.range.start(), marker.start()), Some(marked), beside(marker.end(), place.range.end())];
     position.places.splice(at..=at, parts.into_iter().flatten());
@@ -256,7 +267,7 @@ fn take_markers(position: &mut Position) -> Skips {
         if let Some(Offset(own)) =
             own.filter(|own| marker.range == marker_of(partition) && *own < marker.offset)
         {
-            skips.insert(partition, marker.offset.0 - own);
+            skips.insert(partition, marker.next_id());
             places[at].offset = Offset(own);
         }
     }

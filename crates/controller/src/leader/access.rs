@@ -118,6 +118,7 @@ impl Rules<'_> {
         }
         match call {
             C::CreateStream(call) => principal.require(Right::Admin, &call.request.name),
+            C::ChangeTopic(call) => self.stream(Right::Admin, call.request.stream),
             C::ConfigureStream(call) => self.stream(Right::Admin, call.request.stream),
             C::DeleteStream(call) => self.stream(Right::Admin, call.request.stream),
             C::Scale(call) => self.stream(Right::Admin, call.request.stream),
@@ -263,6 +264,7 @@ impl Rules<'_> {
 pub fn log_stream_change(state: &State, call: &ControlCall, caller: Option<&OnBehalfOf>) {
     let (request, id) = match call {
         ControlCall::ConfigureStream(call) => ("ConfigureStream", call.request.stream),
+        ControlCall::ChangeTopic(call) => ("ChangeTopic", call.request.stream),
         ControlCall::DeleteStream(call) => ("DeleteStream", call.request.stream),
         ControlCall::Scale(call) => ("Scale", call.request.stream),
         ControlCall::SetCompaction(call) => ("SetCompaction", call.request.stream),

@@ -446,6 +446,7 @@ impl Leader {
             ControlCall::OpenStream(call) => self.open_stream(call),
             ControlCall::GetMap(call) => self.get_map(call),
             ControlCall::OpenTopic(call) => self.open_topic(call),
+            ControlCall::ChangeTopic(call) => self.change_topic(call),
             ControlCall::ExpireTopic(call) => self.expire_topic(call),
             ControlCall::ListStreams(call) => self.list_streams(call),
             ControlCall::DescribeStream(call) => self.describe_stream(call),

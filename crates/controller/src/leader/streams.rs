@@ -6,10 +6,10 @@ use std::time::Instant;
 
 use anabranch_model::{Cut, Error, Result, StreamId};
 use anabranch_wire::calls::control::{
-    ConfigureStream, ControlCall, CreateStream, DeleteStream, DescribeStream, ExpireTopic, FinishPart,
-    GetBase, GetCompactionWork, GetHead, GetMap, GetSegments, GetSuccessors, History, ListStreams,
-    OpenStream, OpenTopic, Scale, SegmentDescription, SetCompaction, StreamDescription, StreamSummary,
-    TakeCut,
+    ChangeTopic, ConfigureStream, ControlCall, CreateStream, DeleteStream, DescribeStream, ExpireTopic,
+    FinishPart, GetBase, GetCompactionWork, GetHead, GetMap, GetSegments, GetSuccessors, History,
+    ListStreams, OpenStream, OpenTopic, Scale, SegmentDescription, SetCompaction, StreamDescription,
+    StreamSummary, TakeCut, TopicChange,
 };
 use anabranch_wire::rpc::{Inbound, Responder};
 
@@ -119,7 +119,11 @@ impl Leader {
         if let Some(former) = state.streams.deleting(name) {
             return self.waits.hold(former, ControlCall::OpenTopic(call));
         }
-        match state.streams.named(name).and_then(|it| Ok((it.id(), state.describe_topic(it, self.uptime)?))) {
+        match state
+            .streams
+            .named(name)
+            .and_then(|it| Ok((it.id(), state.describe_topic(it, call.request.lists_cuts, self.uptime)?)))
+        {
             Ok((_, Some(topic))) => self.journal.answer_freshly(call.responder, Ok(topic)),
             Ok((id, None)) => self.waits.hold(id, ControlCall::OpenTopic(call)),
             Err(error) => self.journal.answer(call.responder, Err(error)),
@@ -128,6 +132,15 @@ impl Leader {
 
     pub(super) fn expire_topic(&mut self, Inbound { request, responder, .. }: Inbound<ExpireTopic>) {
         let result = self.enact(self.state().admit_expire_topic(request, self.uptime));
+        self.journal.answer(responder, result);
+    }
+
+    pub(super) fn change_topic(&mut self, Inbound { request, responder, .. }: Inbound<ChangeTopic>) {
+        let ChangeTopic { request_id, stream, change } = request;
+        // First offsets only rise, so no request for that undoes another.
+        let part = matches!(change, TopicChange::Configure(_)).then_some(StreamPart::Settings);
+        let admit = |leader: &mut Self| leader.state().admit_change_topic(stream, change);
+        let result = self.once_on_stream(request_id, stream, part, false, admit);
         self.journal.answer(responder, result);
     }
 

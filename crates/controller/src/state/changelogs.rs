@@ -30,6 +30,7 @@ impl State {
         let segments = most.min(segments as u32);
         Ok(CreateStream {
             partitions: None,
+            topic: Default::default(),
             request_id: RequestId::default(),
             name: ChangelogName::of(name, &names, group.bill.owner.as_ref())?,
             segments,

@@ -206,10 +206,6 @@ impl Streams {
             return Ok(None);
         }
         stream.name.require_not_changelog("change the compaction of")?;
-        // A partition's batches all have one routing key, so only the last would be kept.
-        if stream.topic.is_some() {
-            return Err(Error::Invalid(format!("{} is a topic, which cannot be compacted", stream.name)));
-        }
         // A reader from before the head could not tell events that have expired from those that are superseded.
         if stream.has_retention() || (stream.retained.head_bytes() > 0 && !stream.compacted.has_base()) {
             return Err(Error::Invalid(format!(
@@ -306,7 +302,14 @@ impl State {
                 cut,
             };
             let (name, new_base) = (stream.name.clone(), (**new_base).clone());
-            Some(PassWork { stream: stream.id(), name, new_base, parts: places.map(work).collect() })
+            let restarts = stream.topic.as_ref().map(|topic| topic.restarts().clone());
+            Some(PassWork {
+                stream: stream.id(),
+                name,
+                restarts,
+                new_base,
+                parts: places.map(work).collect(),
+            })
         };
         CompactionWork {
             passes: self.streams.iter().filter_map(of_stream).collect(),

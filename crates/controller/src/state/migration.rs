@@ -31,6 +31,7 @@ static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<State>("State")
         .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
         .added("CreateStream", "partitions")
+        .added("CreateStream", "topic")
         .added("Stream", "topic")
         .added("ContainerAssignment", "stand_in")
         .added("ContainerAssignment", "stranded_owner")

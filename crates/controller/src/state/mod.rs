@@ -52,7 +52,7 @@ use anabranch_model::{
     Result, StreamId, StreamSettings, TxnId, Usage,
 };
 use anabranch_wire::calls::control::{
-    Begin, CreateStream, JoinGroup, JoinTxn, Membership, NamePart, Receipt, Renew, RequestId,
+    Begin, CreateStream, JoinGroup, JoinTxn, Membership, NamePart, Receipt, Renew, RequestId, TopicChange,
 };
 use anabranch_wire::calls::events::PieceId;
 use anabranch_wire::calls::orders::Order;
@@ -185,6 +185,7 @@ pub enum Record {
         milestones: usize,
         offsets: Vec<i64>,
     },
+    ChangeTopic(StreamId, TopicChange),
 }
 
 /// What a record did that someone may be waiting for.
@@ -269,6 +270,7 @@ impl State {
             Record::BackupFolder(folder) => self.backup_folders.note(folder),
             Record::Retain(stream) => self.retain(stream, 0),
             Record::RetainAhead { stream, milestones } => self.retain(stream, milestones),
+            Record::ChangeTopic(stream, change) => self.change_topic(stream, change),
             Record::ExpireTopic { stream, milestones, offsets } => {
                 self.expire_topic(stream, milestones, offsets)
             }

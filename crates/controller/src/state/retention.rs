@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::accounts::bytes_of;
 use super::position::{MAX_STEPS, Spot, spots_of, spots_within, to_spots};
+use super::topics::Topic;
 use super::{Record, State, Stream, Streams, Uptime};
 
 /// A stream of very many segments keeps fewer milestones, so that they have no more offsets than this.
@@ -126,6 +127,7 @@ impl Milestone {
 impl Stream {
     pub fn has_retention(&self) -> bool {
         self.settings.retention != Retention::default()
+            || self.topic.as_ref().is_some_and(Topic::has_deleted_records)
     }
 
     /// Those by which the controller moves the head unasked. It cannot know a topic's offsets.
@@ -233,6 +235,14 @@ impl Streams {
         (0..expired)
             .rev()
             .map(move |index| (index + 1, self.position_of(stream, &retained.milestones[index])))
+    }
+
+    /// The first, the second, the fourth and so on of the cuts that the head could move to, if all before them were deleted.
+    pub(super) fn spaced_cuts(&self, stream: &Stream) -> impl Iterator<Item = (usize, Position)> {
+        let retained = &stream.retained;
+        let counts = (0..).map(|power| 1 << power);
+        (counts.take_while(|count| retained.truncated && *count <= retained.milestones.len()))
+            .map(move |count| (count, self.position_of(stream, &retained.milestones[count - 1])))
     }
 
     /// The oldest of retention's cuts that is younger than `age`.

@@ -14,11 +14,12 @@ use serde::{Deserialize, Serialize};
 
 use super::accounts::{Bill, Purpose, bytes_of};
 use super::compaction::Compacted;
+use super::compaction::CompactionStep;
 use super::forgetting::Expired;
 use super::id_map::{IdMap, in_order};
 use super::retention::Retained;
 use super::scale::Plan;
-use super::topics::{Topic, partitions_bytes, require_partition_count};
+use super::topics::{Topic, new_topic_bytes, require_valid_topic};
 use super::{Bounds, Change, Owner, Record, Site, State};
 use crate::Limits;
 
@@ -256,7 +257,7 @@ impl Streams {
             return Err(Error::StreamExists(request.name.clone()));
         }
         require_segment_count(request.segments as usize, limits)?;
-        require_partition_count(request)?;
+        require_valid_topic(request)?;
         require_valid(&request.settings, limits)?;
         Ok(KeyRange::ALL.divide(request.segments).collect())
     }
@@ -316,7 +317,7 @@ impl Streams {
 impl State {
     pub fn require_room_to_create(&self, request: &CreateStream, bounds: &Bounds) -> Result<()> {
         let (owner, segments) = (bounds.client(), u64::from(request.segments));
-        let bytes = new_stream_bytes(&request.name, &owner, segments) + partitions_bytes(request.partitions);
+        let bytes = new_stream_bytes(&request.name, &owner, segments) + new_topic_bytes(request);
         let wanted = [(Resource::Streams, 1), (Resource::Segments, segments), (MetadataBytes, bytes)];
         wanted.into_iter().try_for_each(|more| self.accounts.require(&owner, more, Purpose::Start, bounds))
     }
@@ -372,7 +373,7 @@ impl State {
             + stream.retained.encoded_bytes
             + stream.compacted.encoded_bytes
             + size_of_val(&stream.accepted_losses[..]) as u64
-            + partitions_bytes(stream.partitions())
+            + stream.topic.as_ref().map_or(0, Topic::bytes)
             + stream.expired.encoded_bytes;
         let (streams, live) = if stream.base_of.is_some() { (0, 0) } else { (1, live) };
         for (resource, amount) in
@@ -403,6 +404,7 @@ impl State {
             segments,
             settings: Default::default(),
             partitions: None,
+            topic: Default::default(),
         };
         // No container is passed over for being away, so none is owed segments when it is back.
         let spread_over = self.placement.spread_over.clone();
@@ -446,11 +448,14 @@ impl State {
             base_of,
             accepted_losses: Vec::new(),
             last_shared_commit: None,
-            topic: request.partitions.map(Topic::new),
+            topic: request.partitions.map(|partitions| Topic::new(partitions, &request.topic)),
             bill: Bill::new(owner),
             latest: Arc::new(StreamMap { stream: id, epoch: Epoch(0), segments }),
         };
         self.streams.streams.insert(id, stream);
+        if request.topic.compaction.is_some() {
+            self.step_compaction(id, CompactionStep::Set(request.topic.compaction));
+        }
         self.charge_stream(id);
         id
     }

@@ -3,26 +3,55 @@
 //! A record's offset is found by counting from the head. So the offsets at the head are the only ones that cannot be found
 //! again, and they change in the same record as it does. After a restore, counting goes on from far higher.
 
+use std::collections::BTreeMap;
+
 use anabranch_model::{ClusterId, Error, IdGap, Position, Result, StreamId};
-use anabranch_wire::calls::control::{CreateStream, ExpireTopic, Restarts, TopicDescription};
+use anabranch_wire::calls::control::{
+    CreateStream, ExpireTopic, Restarts, TopicChange, TopicDescription, TopicSettings,
+};
 use anabranch_wire::calls::events::MAX_CHAINS;
 use serde::{Deserialize, Serialize};
 
+use super::accounts::bytes_of;
 use super::{Record, State, Stream, Uptime};
 
 /// Each partition has a chain.
 const MAX_PARTITIONS: u32 = MAX_CHAINS as u32;
+/// It has room for all of Kafka's settings at once.
+const MAX_CONFIGS_BYTES: u64 = 4 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub struct Topic {
     /// One for each partition.
     head_offsets: Vec<i64>,
     restarts: Restarts,
+    configs: BTreeMap<String, String>,
+    /// The partitions in which records past the head have been deleted, each with its first offset.
+    deleted_before: BTreeMap<u32, i64>,
 }
 
 impl Topic {
-    pub(super) fn new(partitions: u32) -> Self {
-        Self { head_offsets: vec![0; partitions as usize], restarts: Restarts::default() }
+    pub(super) fn new(partitions: u32, settings: &TopicSettings) -> Self {
+        let (restarts, deleted_before, configs) =
+            (Restarts::default(), BTreeMap::new(), settings.configs.clone());
+        Self { head_offsets: vec![0; partitions as usize], restarts, configs, deleted_before }
+    }
+
+    /// What it takes in the controller.
+    pub(super) fn bytes(&self) -> u64 {
+        size_of_val(&self.head_offsets[..]) as u64 + bytes_of(&(&self.configs, &self.deleted_before))
+    }
+
+    pub(super) fn has_deleted_records(&self) -> bool {
+        !self.deleted_before.is_empty()
+    }
+
+    pub(super) fn restarts(&self) -> &Restarts {
+        &self.restarts
+    }
+
+    fn first_offset(&self, partition: u32) -> Option<i64> {
+        self.deleted_before.get(&partition).or(self.head_offsets.get(partition as usize)).copied()
     }
 
     pub fn partitions(&self) -> u32 {
@@ -30,18 +59,33 @@ impl Topic {
     }
 }
 
-/// What a stream with so many partitions takes for them.
-pub(super) fn partitions_bytes(partitions: Option<u32>) -> u64 {
-    u64::from(partitions.unwrap_or(0)) * size_of::<i64>() as u64
+/// What a new stream takes for being a topic.
+pub(super) fn new_topic_bytes(request: &CreateStream) -> u64 {
+    request
+        .partitions
+        .map_or(0, |partitions| Topic::new(partitions.min(MAX_PARTITIONS), &request.topic).bytes())
 }
 
-pub(super) fn require_partition_count(request: &CreateStream) -> Result<()> {
+pub(super) fn require_valid_topic(request: &CreateStream) -> Result<()> {
+    let invalid = |why: &str| Err(Error::Invalid(why.into()));
     match request.partitions {
-        None | Some(1..=MAX_PARTITIONS) => Ok(()),
-        Some(count) => {
-            Err(Error::Invalid(format!("a topic has 1 to {MAX_PARTITIONS} partitions, not {count}")))
+        None if request.topic != TopicSettings::default() => invalid("only a topic has a topic's settings"),
+        None => request.name.require_plain(),
+        Some(_) if request.topic.compaction.is_some() && request.settings.retention != Default::default() => {
+            invalid("a compacted topic cannot have a retention limit")
         }
+        Some(1..=MAX_PARTITIONS) => require_few(&request.topic.configs),
+        Some(count) => invalid(&format!("a topic has 1 to {MAX_PARTITIONS} partitions, not {count}")),
     }
+}
+
+fn require_few(configs: &BTreeMap<String, String>) -> Result<()> {
+    Error::require_size("a topic's configuration", bytes_of(configs) as usize, MAX_CONFIGS_BYTES as usize)
+}
+
+fn configure(configs: &mut BTreeMap<String, String>, changes: &BTreeMap<String, Option<String>>) {
+    configs.retain(|name, _| !changes.contains_key(name));
+    configs.extend(changes.iter().filter_map(|(name, value)| Some((name.clone(), value.clone()?))));
 }
 
 impl Stream {
@@ -58,8 +102,18 @@ impl Stream {
 
 impl State {
     /// `None` until its first epoch is published.
-    pub fn describe_topic(&self, stream: &Stream, now: Uptime) -> Result<Option<TopicDescription>> {
+    pub fn describe_topic(
+        &self,
+        stream: &Stream,
+        lists_cuts: bool,
+        now: Uptime,
+    ) -> Result<Option<TopicDescription>> {
         let topic = stream.require_topic()?;
+        let cuts = self.streams.spaced_cuts(stream).take(if lists_cuts && topic.has_deleted_records() {
+            usize::MAX
+        } else {
+            0
+        });
         Ok(stream.published.as_deref().map(|map| TopicDescription {
             map: map.clone(),
             retention: stream.settings.retention,
@@ -67,6 +121,9 @@ impl State {
             head_offsets: topic.head_offsets.clone(),
             expired: self.streams.expired_cuts(stream, now).next().map(|(_, cut)| cut),
             restarts: topic.restarts.clone(),
+            settings: TopicSettings { configs: topic.configs.clone(), compaction: stream.compacted.setting },
+            first_offsets: (0..topic.partitions()).filter_map(|it| topic.first_offset(it)).collect(),
+            cuts: cuts.map(|(_, cut)| cut).collect(),
         }))
     }
 
@@ -77,10 +134,15 @@ impl State {
     ) -> Result<Option<Record>> {
         let stream = self.streams.get(cut.stream)?;
         let is_same = |(_, kept): &(usize, Position)| kept.places == cut.places;
-        let Some((milestones, _)) = self.streams.expired_cuts(stream, now).find(is_same) else {
+        let topic = stream.require_topic()?;
+        let is_deleted =
+            (0..).zip(&offsets).all(|(partition, offset)| Some(*offset) <= topic.first_offset(partition));
+        let deleted = self.streams.spaced_cuts(stream).filter(|_| is_deleted);
+        let Some((milestones, _)) = self.streams.expired_cuts(stream, now).chain(deleted).find(is_same)
+        else {
             return Ok(None);
         };
-        let present = &stream.require_topic()?.head_offsets;
+        let present = &topic.head_offsets;
         if offsets.len() != present.len()
             || offsets.iter().zip(present).any(|(later, present)| later < present)
         {
@@ -90,14 +152,52 @@ impl State {
     }
 
     pub(super) fn expire_topic(&mut self, id: StreamId, milestones: usize, head_offsets: Vec<i64>) {
+        let topic = self.streams.stream_mut(id).topic.as_mut().expect("it was admitted");
+        topic.deleted_before.retain(|partition, first| *first > head_offsets[*partition as usize]);
+        topic.head_offsets = head_offsets;
         self.retain(id, milestones);
-        self.streams.stream_mut(id).topic.as_mut().expect("it was admitted").head_offsets = head_offsets;
+    }
+
+    /// Gives no record if it would change nothing.
+    pub fn admit_change_topic(&self, id: StreamId, mut change: TopicChange) -> Result<Option<Record>> {
+        let stream = self.streams.get(id)?;
+        let topic = stream.require_topic()?;
+        let is_change = match &mut change {
+            TopicChange::Configure(changes) => {
+                let mut configs = topic.configs.clone();
+                configure(&mut configs, changes);
+                changes.retain(|name, value| topic.configs.get(name) != value.as_ref());
+                require_few(&configs).map(|()| !changes.is_empty())?
+            }
+            TopicChange::DeleteRecords(_) if stream.compacted.is_in_use() => {
+                return Err(Error::Invalid(format!(
+                    "{} is compacted, so its records cannot be deleted",
+                    stream.name
+                )));
+            }
+            TopicChange::DeleteRecords(firsts) => {
+                firsts.retain(|partition, first| {
+                    topic.first_offset(*partition).is_some_and(|present| present < *first)
+                });
+                !firsts.is_empty()
+            }
+        };
+        Ok(is_change.then_some(Record::ChangeTopic(id, change)))
+    }
+
+    pub(super) fn change_topic(&mut self, id: StreamId, change: TopicChange) {
+        let topic = self.streams.stream_mut(id).topic.as_mut().expect("it was admitted");
+        match change {
+            TopicChange::Configure(changes) => configure(&mut topic.configs, &changes),
+            TopicChange::DeleteRecords(firsts) => topic.deleted_before.extend(firsts),
+        }
+        self.charge_stream(id);
     }
 
     /// For a restored `cluster`, before it replaces the stream's segments.
     pub(super) fn skip_lost_offsets(&mut self, id: StreamId, cluster: ClusterId) {
         let last_segment = self.streams.last_segment();
-        if let Some(Topic { head_offsets, restarts }) = &mut self.streams.stream_mut(id).topic {
+        if let Some(Topic { head_offsets, restarts, .. }) = &mut self.streams.stream_mut(id).topic {
             let known = head_offsets.iter().copied().fold(restarts.least_offset_in(last_segment), i64::max);
             restarts.0.push((last_segment, IdGap::OFFSETS.skip(known as u64, cluster) as i64));
         }

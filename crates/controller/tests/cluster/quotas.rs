@@ -76,6 +76,7 @@ fn streams_and_their_segments_are_held_to_the_quotas_that_come_with_each_call() 
                 segments,
                 settings: Default::default(),
                 partitions: None,
+                topic: Default::default(),
             })
             .await
         };
@@ -241,6 +242,7 @@ fn a_client_that_reshapes_a_stream_of_anothers_making_is_charged_for_it() {
                 segments: 4,
                 settings: Default::default(),
                 partitions: None,
+                topic: Default::default(),
             };
             root.call(&request).await.unwrap().stream
         };

@@ -72,8 +72,14 @@ pub async fn create(caller: Caller, id: GivenId, body: Received) -> Answer<(Stat
     let Creation { name, segments, partitions, settings } = body.json()?;
     let segments = segments.or(settings.autoscale.map(|it| it.min_segments)).unwrap_or(DEFAULT_SEGMENTS);
     let settings = settings.get()?;
-    let request =
-        |request_id| CreateStream { request_id, name: name.clone(), segments, settings, partitions };
+    let request = |request_id| CreateStream {
+        request_id,
+        name: name.clone(),
+        segments,
+        settings,
+        partitions,
+        topic: Default::default(),
+    };
     match caller.client.change(id, request).await {
         // Every try of a creation that took effect gets the same answer, whatever has become of the stream.
         Ok(_) | Err(Error::Undone(_)) => {

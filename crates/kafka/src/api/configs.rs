@@ -1,7 +1,6 @@
-//! A topic's configuration: DescribeConfigs and IncrementalAlterConfigs. Only its retention can be chosen.
+//! DescribeConfigs, AlterConfigs and IncrementalAlterConfigs. Only a topic's [configuration](Configs) can be changed.
 
-use std::time::Duration;
-
+use anabranch_client::TopicChange;
 use anabranch_model::{Retention, Right, StreamSettings};
 use anabranch_records::MAX_BATCH_BYTES;
 use kafka_protocol::ResponseError as Code;
@@ -9,71 +8,28 @@ use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::describe_configs_response::{
     DescribeConfigsResourceResult, DescribeConfigsResult,
 };
-use kafka_protocol::messages::incremental_alter_configs_request::AlterConfigsResource;
-use kafka_protocol::messages::incremental_alter_configs_response::AlterConfigsResourceResponse;
 use kafka_protocol::messages::{
-    DescribeConfigsRequest, DescribeConfigsResponse, IncrementalAlterConfigsRequest,
-    IncrementalAlterConfigsResponse,
+    AlterConfigsRequest, AlterConfigsResponse, DescribeConfigsRequest, DescribeConfigsResponse,
+    IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse, alter_configs_response,
+    incremental_alter_configs_response,
 };
 
+use super::topics::DEFAULT_PARTITIONS;
 use super::{Answer, Call};
+use crate::configs::{Configs, defaults};
 use crate::failure::{Failure, Outcome, error_fields};
 use crate::request::Close;
 
-const RETENTION_MS: &str = "retention.ms";
-/// For each partition. The store limits their sum.
-const RETENTION_BYTES: &str = "retention.bytes";
-const MAX_MESSAGE_BYTES: &str = "max.message.bytes";
-const FIXED: [(&str, &str); 3] = [
-    ("cleanup.policy", "delete"),
-    ("compression.type", "producer"),
-    ("message.timestamp.type", "CreateTime"),
-];
-/// They concern a Kafka broker's files and copies. The store does at least as much as any value of these asks for.
-const IGNORED: [&str; 11] = [
-    "file.delete.delay.ms",
-    "flush.messages",
-    "flush.ms",
-    "index.interval.bytes",
-    "min.insync.replicas",
-    "preallocate",
-    "segment.bytes",
-    "segment.index.bytes",
-    "segment.jitter.ms",
-    "segment.ms",
-    "unclean.leader.election.enable",
-];
-
 const TOPIC: i8 = 2;
+const BROKER: i8 = 4;
 const SET: i8 = 0;
 const DELETE: i8 = 1;
+const APPEND: i8 = 2;
+const SUBTRACT: i8 = 3;
 const SOURCE_TOPIC: i8 = 1;
 const SOURCE_DEFAULT: i8 = 5;
 /// What one topic's configuration takes in a response.
-const RESOURCE_BYTES: usize = 2048;
-
-/// Without a value, it goes back to its default.
-pub fn set(retention: &mut Retention, partitions: u32, name: &str, value: Option<&str>) -> Outcome<()> {
-    let invalid = |why| Failure::new(Code::InvalidConfig, format!("{name} {why}"));
-    let limit = || match value.map(|value| value.trim().parse::<i64>()) {
-        None | Some(Ok(-1)) => Ok(None),
-        Some(Ok(limit @ 0..)) => Ok(Some(limit as u64)),
-        Some(_) => Err(invalid("must be a whole number, or -1 for no limit".to_owned())),
-    };
-    match (name, FIXED.iter().find(|(fixed, _)| *fixed == name)) {
-        (RETENTION_MS, _) => retention.age = limit()?.map(Duration::from_millis),
-        (RETENTION_BYTES, _) => {
-            retention.bytes = limit()?.map(|bytes| bytes.saturating_mul(partitions.into()))
-        }
-        (MAX_MESSAGE_BYTES, _) if limit()? <= Some(MAX_BATCH_BYTES as u64) => {}
-        (MAX_MESSAGE_BYTES, _) => return Err(invalid(format!("can be {MAX_BATCH_BYTES} at most"))),
-        (_, Some((_, only))) if value.is_none_or(|value| value == *only) => {}
-        (_, Some((_, only))) => return Err(invalid(format!("can only be {only} here"))),
-        _ if IGNORED.contains(&name) => {}
-        _ => return Err(invalid("is not a setting that a topic has here".to_owned())),
-    }
-    Ok(())
-}
+pub const RESOURCE_BYTES: usize = 4 << 10;
 
 pub async fn describe(
     call: Call,
@@ -92,31 +48,52 @@ pub async fn describe(
     Ok(Answer(DescribeConfigsResponse::default().with_results(results), Some(room)))
 }
 
-/// A broker has none.
 async fn describe_one(
     Call { broker, caller, .. }: &Call,
     resource: &DescribeConfigsResource,
 ) -> Outcome<Vec<DescribeConfigsResourceResult>> {
-    if resource.resource_type != TOPIC {
-        return Ok(Vec::new());
-    }
-    caller.require_sight(&resource.resource_name)?;
-    let topic = broker.topics.latest(&broker.client, &resource.resource_name).await?.description;
-    let age_ms = topic.retention.age.map(|age| age.as_millis());
-    let bytes = topic.retention.bytes.map(|bytes| u128::from(bytes / u64::from(topic.partitions())));
-    let limits = [(RETENTION_MS, age_ms), (RETENTION_BYTES, bytes)].map(|(name, limit)| match limit {
-        Some(limit) => (name, limit.min(i64::MAX as u128).to_string(), SOURCE_TOPIC),
-        None => (name, "-1".to_owned(), SOURCE_DEFAULT),
-    });
-    let fixed = FIXED.map(|(name, value)| (name, value.to_owned())).into_iter();
-    let fixed = fixed.chain([(MAX_MESSAGE_BYTES, MAX_BATCH_BYTES.to_string())]);
+    let all = match resource.resource_type {
+        TOPIC => {
+            caller.require_sight(&resource.resource_name)?;
+            let topic = broker.topics.latest(&broker.client, &resource.resource_name).await?;
+            with_defaults(Configs::of(&topic.description))
+        }
+        BROKER if !resource.resource_name.is_empty() => {
+            broker_defaults().map(|(name, value)| (name.into(), value, SOURCE_DEFAULT)).into()
+        }
+        _ => Vec::new(),
+    };
     let keys = resource.configuration_keys.as_deref().filter(|keys| !keys.is_empty());
-    let all = limits.into_iter().chain(fixed.map(|(name, value)| (name, value, SOURCE_DEFAULT)));
-    let wanted = all.filter(|(name, ..)| keys.is_none_or(|keys| keys.iter().any(|key| key == *name)));
+    let wanted =
+        all.into_iter().filter(|(name, ..)| keys.is_none_or(|keys| keys.iter().any(|key| **key == **name)));
     Ok(Vec::from_iter(wanted.map(|(name, value, source)| {
         let config = DescribeConfigsResourceResult::default().with_name(name.into()).with_documentation(None);
-        config.with_value(Some(value.into())).with_config_source(source)
+        config
+            .with_value(Some(value.into()))
+            .with_config_source(source)
+            .with_read_only(resource.resource_type != TOPIC)
     })))
+}
+
+/// Each name and value, with where the value comes from.
+pub fn with_defaults(Configs(mut set): Configs) -> Vec<(String, String, i8)> {
+    let usual = defaults().map(|(name, default)| match set.remove(name) {
+        Some(value) => (name.into(), value, SOURCE_TOPIC),
+        None => (name.into(), default, SOURCE_DEFAULT),
+    });
+    usual.into_iter().chain(set.into_iter().map(|(name, value)| (name, value, SOURCE_TOPIC))).collect()
+}
+
+/// Those that programs look at before they make topics.
+fn broker_defaults() -> [(&'static str, String); 6] {
+    [
+        ("auto.create.topics.enable", "true".into()),
+        ("default.replication.factor", "1".into()),
+        ("log.cleanup.policy", "delete".into()),
+        ("log.retention.ms", "-1".into()),
+        ("message.max.bytes", MAX_BATCH_BYTES.to_string()),
+        ("num.partitions", DEFAULT_PARTITIONS.to_string()),
+    ]
 }
 
 pub async fn alter(
@@ -125,10 +102,21 @@ pub async fn alter(
 ) -> Result<Answer<IncrementalAlterConfigsResponse>, Close> {
     let mut results = Vec::new();
     for resource in request.resources {
-        let altered = alter_one(&call, &resource, request.validate_only).await;
-        let (code, message) = error_fields(&altered.map_err(Failure::of_admin_call));
-        let result =
-            AlterConfigsResourceResponse::default().with_error_code(code).with_error_message(message);
+        let change = |configs: &mut Configs| {
+            resource.configs.iter().try_for_each(|it| match (it.config_operation, it.value.as_deref()) {
+                (SET, value) => configs.set(&it.name, value),
+                (DELETE, _) => configs.set(&it.name, None),
+                (kind @ (APPEND | SUBTRACT), Some(items)) => {
+                    configs.change_list(&it.name, items, kind == APPEND)
+                }
+                _ => Err(Failure::new(Code::InvalidRequest, "there is no such change")),
+            })
+        };
+        let altered =
+            alter_one(&call, resource.resource_type, &resource.resource_name, request.validate_only, change);
+        let (code, message) = error_fields(&altered.await.map_err(Failure::of_admin_call));
+        let result = incremental_alter_configs_response::AlterConfigsResourceResponse::default();
+        let result = result.with_error_code(code).with_error_message(message);
         results.push(
             result.with_resource_type(resource.resource_type).with_resource_name(resource.resource_name),
         );
@@ -136,29 +124,67 @@ pub async fn alter(
     Ok(Answer(IncrementalAlterConfigsResponse::default().with_responses(results), None))
 }
 
+/// Whatever it does not name goes back to its default.
+pub async fn replace(
+    call: Call,
+    request: AlterConfigsRequest,
+) -> Result<Answer<AlterConfigsResponse>, Close> {
+    let mut results = Vec::new();
+    for resource in request.resources {
+        let change = |configs: &mut Configs| {
+            *configs = Configs::default();
+            resource.configs.iter().try_for_each(|it| configs.set(&it.name, it.value.as_deref()))
+        };
+        let altered =
+            alter_one(&call, resource.resource_type, &resource.resource_name, request.validate_only, change);
+        let (code, message) = error_fields(&altered.await.map_err(Failure::of_admin_call));
+        let result = alter_configs_response::AlterConfigsResourceResponse::default();
+        let result = result.with_error_code(code).with_error_message(message);
+        results.push(
+            result.with_resource_type(resource.resource_type).with_resource_name(resource.resource_name),
+        );
+    }
+    Ok(Answer(AlterConfigsResponse::default().with_responses(results), None))
+}
+
+/// It may take several steps. Whatever lets records go is switched off before its successor is switched on.
 async fn alter_one(
     Call { broker, caller, .. }: &Call,
-    resource: &AlterConfigsResource,
+    kind: i8,
+    name: &str,
     validate_only: bool,
+    change: impl Fn(&mut Configs) -> Outcome<()>,
 ) -> Outcome<()> {
-    if resource.resource_type != TOPIC {
-        return Err(Failure::new(Code::InvalidRequest, "only topics have settings here"));
+    if kind != TOPIC {
+        return Err(Failure::new(Code::InvalidRequest, "only a topic's settings can be changed here"));
     }
-    caller.require(Right::Admin, &resource.resource_name)?;
-    let topic = broker.topics.latest(&caller.client(broker).await?, &resource.resource_name).await?;
-    let change = |mut settings: StreamSettings| {
-        for config in &resource.configs {
-            let value = match config.config_operation {
-                SET => config.value.as_deref(),
-                DELETE => None,
-                _ => return Err(Failure::new(Code::InvalidConfig, "no setting here is a list")),
-            };
-            set(&mut settings.retention, topic.description.partitions(), &config.name, value)?;
-        }
-        Ok(settings)
-    };
-    match validate_only {
-        true => change(StreamSettings::default()).map(drop),
-        false => topic.stream.change_settings(change).await,
+    caller.require(Right::Admin, name)?;
+    let topic = broker.topics.latest(&caller.client(broker).await?, name).await?;
+    let (stream, present, mut configs) = (&topic.stream, &topic.description, Configs::of(&topic.description));
+    change(&mut configs)?;
+    let (retention, wanted) = configs.to_settings(present.partitions());
+    let has_base = present.head.places[0].is_compacted();
+    if has_base && retention != Retention::default()
+        || wanted.compaction.is_some() && present.first_offsets.iter().any(|first| *first > 0)
+    {
+        let why =
+            "a topic that has lost records to either retention or compaction cannot change to the other";
+        return Err(Failure::new(Code::InvalidConfig, why));
     }
+    if validate_only {
+        return Ok(());
+    }
+    if wanted.compaction.is_none() && present.settings.compaction.is_some() {
+        stream.set_compaction(None).await?;
+    }
+    if retention != present.retention {
+        stream.change_settings(|settings| Outcome::Ok(StreamSettings { retention, ..settings })).await?;
+    }
+    if wanted.compaction.is_some() && wanted.compaction != present.settings.compaction {
+        stream.set_compaction(wanted.compaction).await?;
+    }
+    let (old, new) = (&present.settings.configs, &wanted.configs);
+    let changed = old.keys().chain(new.keys()).filter(|name| old.get(*name) != new.get(*name));
+    let changes = changed.map(|name| (name.clone(), new.get(name).cloned())).collect();
+    Ok(stream.change_topic(TopicChange::Configure(changes)).await?)
 }

@@ -85,7 +85,7 @@ fn bytes_of(asked: i32) -> usize {
 async fn find(broker: &Broker, topic: Outcome<Arc<Topic>>, asked: &FetchPartition) -> Outcome<Wanted> {
     let (topic, offset) = (topic?, asked.fetch_offset);
     let partition = topic.partition(asked.partition)?;
-    let (followed, head) = (broker.partitions.get(&topic, partition), topic.head(partition).offset);
+    let (followed, head) = (broker.partitions.get(&topic, partition), topic.first_offset(partition));
     let end = match followed.known_end()?.filter(|end| offset <= *end) {
         Some(end) => end,
         None => {

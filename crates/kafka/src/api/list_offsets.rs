@@ -63,14 +63,14 @@ async fn find(
     let topic = topic?;
     let partition = topic.partition(asked.partition_index)?;
     match asked.timestamp {
-        EARLIEST => Ok((topic.head(partition).offset, NONE)),
+        EARLIEST => Ok((topic.first_offset(partition), NONE)),
         LATEST => Ok((broker.partitions.get(&topic, partition).true_end().await?, NONE)),
         time_ms @ 0.. => {
             let followed = broker.partitions.get(&topic, partition);
             followed.true_end().await?;
             let _turn = scans.acquire().await;
             let _room = broker.memory.scans.take(2 * SCAN_WINDOW_BYTES as usize).await;
-            Ok(followed.find_time(time_ms).await?.unwrap_or((NONE, NONE)))
+            Ok(followed.find_time(time_ms, topic.first_offset(partition)).await?.unwrap_or((NONE, NONE)))
         }
         _ => Err(Failure::new(Code::UnsupportedVersion, "no such kind of offset is served")),
     }

@@ -1,4 +1,4 @@
-//! Metadata: the brokers, and each partition's leader. A topic that is asked for may be created, as in Kafka.
+//! Metadata and DescribeCluster: the brokers, and each partition's leader. A topic that is asked for may be created, as in Kafka.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,10 +7,13 @@ use anabranch_model::Right;
 use anabranch_records::Partition;
 use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::describe_cluster_response::DescribeClusterBroker;
 use kafka_protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
-use kafka_protocol::messages::{MetadataRequest, MetadataResponse, TopicName};
+use kafka_protocol::messages::{
+    DescribeClusterRequest, DescribeClusterResponse, MetadataRequest, MetadataResponse, TopicName,
+};
 
 use super::topics::DEFAULT_PARTITIONS;
 use super::{Answer, Call};
@@ -59,6 +62,22 @@ pub async fn metadata(
     Ok(Answer(response, Some(room)))
 }
 
+pub async fn describe_cluster(
+    Call { broker, .. }: Call,
+    request: DescribeClusterRequest,
+) -> Result<Answer<DescribeClusterResponse>, Close> {
+    let (brokers, response) = (broker.brokers.fresh().await?, DescribeClusterResponse::default());
+    if request.endpoint_type != response.endpoint_type {
+        return Ok(Answer(response.with_error_code(Code::MismatchedEndpointType.code()), None));
+    }
+    let list = |Node { id, host, port, .. }| {
+        DescribeClusterBroker::default().with_broker_id(id).with_host(host).with_port(port)
+    };
+    let response = response.with_cluster_id(broker.client.cluster().to_string().into());
+    let response = response.with_brokers(brokers.nodes.iter().cloned().map(list).collect());
+    Ok(Answer(response.with_controller_id(brokers.nodes[0].id), None))
+}
+
 async fn find(
     broker: &Broker,
     caller: &Caller,
@@ -73,7 +92,7 @@ async fn find(
         let create = async {
             broker
                 .topics
-                .create(&caller.client(broker).await?, &name, DEFAULT_PARTITIONS, Default::default())
+                .create(&caller.client(broker).await?, &name, DEFAULT_PARTITIONS, &Default::default())
                 .await
         };
         found = match create.await {

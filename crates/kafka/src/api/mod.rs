@@ -1,7 +1,9 @@
 //! Kafka's calls: which of them are served, in which versions, and by what.
 
+mod acls;
 mod configs;
 mod coordinators;
+mod delete_records;
 mod fetch;
 mod group_offsets;
 mod groups;
@@ -58,6 +60,13 @@ const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
     (ApiKey::CreateTopics, 2..=6),
     (ApiKey::DeleteTopics, 1..=5),
     (ApiKey::InitProducerId, 0..=4),
+    (ApiKey::DeleteRecords, 0..=2),
+    (ApiKey::CreatePartitions, 0..=3),
+    (ApiKey::DescribeCluster, 0..=2),
+    (ApiKey::DescribeAcls, 1..=3),
+    (ApiKey::CreateAcls, 1..=3),
+    (ApiKey::DeleteAcls, 1..=3),
+    (ApiKey::AlterConfigs, 0..=2),
     (ApiKey::DescribeConfigs, 1..=4),
     (ApiKey::IncrementalAlterConfigs, 0..=1),
 ];
@@ -140,6 +149,13 @@ pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> R
         ApiKey::DeleteTopics => call(session, frame, topics::delete).await,
         ApiKey::DescribeConfigs => call(session, frame, configs::describe).await,
         ApiKey::IncrementalAlterConfigs => call(session, frame, configs::alter).await,
+        ApiKey::AlterConfigs => call(session, frame, configs::replace).await,
+        ApiKey::DeleteRecords => call(session, frame, delete_records::delete_records).await,
+        ApiKey::CreatePartitions => call(session, frame, topics::add_partitions).await,
+        ApiKey::DescribeCluster => call(session, frame, metadata::describe_cluster).await,
+        ApiKey::DescribeAcls => call(session, frame, acls::describe).await,
+        ApiKey::CreateAcls => call(session, frame, acls::create).await,
+        ApiKey::DeleteAcls => call(session, frame, acls::delete).await,
         ApiKey::JoinGroup => call(session, frame, members::join).await,
         ApiKey::SyncGroup => call(session, frame, members::sync).await,
         ApiKey::Heartbeat => call(session, frame, members::heartbeat).await,

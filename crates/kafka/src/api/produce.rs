@@ -98,7 +98,7 @@ async fn submit(
     let (submission, answered) =
         Submission::new(batch, terms.deadline, terms.fills_window, terms.room.clone());
     broker.partitions.get(&topic, partition).submit(submission);
-    Ok((topic.head(partition).offset, answered))
+    Ok((topic.first_offset(partition), answered))
 }
 
 /// Two listeners that write to one partition do no harm, but each keeps making the other start again.

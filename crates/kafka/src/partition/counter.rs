@@ -1,11 +1,13 @@
 //! Reads one partition, and gives each batch its offsets.
 
 use anabranch_client::{KeyReader, Restarts, Stream};
-use anabranch_model::{EventId, Place, Result};
+use anabranch_model::{EventId, Place, Result, Segment};
 use anabranch_records::{Batch, StoredBatch};
 use serde::{Deserialize, Serialize};
 
 /// Pairs a place in a partition with the offset at which all its earlier batches end. It stays true for ever.
+///
+/// In the compacted part the offset may be lower, since each batch there says where it begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub offset: i64,
@@ -68,7 +70,9 @@ impl Counter {
         let place = self.reader.place();
         let count = |event: anabranch_client::StoredEvent| {
             let stored = StoredBatch::from_event(&event)?;
-            let from = Checkpoint { offset: self.offset, place: Place { offset: event.offset, ..place } };
+            let segment = Segment { id: event.segment, ..place.segment };
+            let from =
+                Checkpoint { offset: self.offset, place: Place { segment, offset: event.offset, ..place } };
             let batch = stored.batch.at_offset(stored.first_offset_after(self.offset));
             self.offset = batch.end_offset();
             Some(Counted { from, batch, link: stored.link })

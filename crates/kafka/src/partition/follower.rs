@@ -141,9 +141,14 @@ impl Follower {
     fn begin_probe(&mut self, pause: Duration) {
         let (chain, segment) = (self.chain.clone(), self.counter.reached().place.segment);
         let pause = OptionFuture::from((!pause.is_zero()).then(|| self.context.env.sleep(pause)));
+        self.target = None;
+        // No container has the compacted part. It begins again once that has been read.
+        if self.counter.reached().place.is_compacted() {
+            self.probe = Fuse::terminated();
+            return;
+        }
         self.probe =
             pause.then(move |_| async move { (segment, chain.end_in(segment).await) }).boxed().fuse();
-        self.target = None;
     }
 
     fn note_probed(&mut self, segment: Segment, end: Result<ChainEnd>) -> Result<()> {
@@ -185,6 +190,9 @@ impl Follower {
             self.pipeline.begin_segment();
             self.last_link_at = None;
             (self.sends_after, self.is_paused) = (state.probes.begun + 1, true);
+            if state.probes.begun > state.probes.done && self.probe.is_terminated() && self.target.is_none() {
+                self.begin_probe(Duration::ZERO);
+            }
         }
     }
 
@@ -245,6 +253,7 @@ impl Follower {
         let (Save { end, at, bytes, task }, now) = (&mut self.last_save, self.context.env.now());
         let is_due = distance_bytes(*end, log.end) >= CHECKPOINT_BYTES.max(*bytes * GROWTH_PER_SAVED_BYTE)
             && now >= *at + SHORTEST_SAVE_INTERVAL
+            && !log.end.place.is_compacted()
             && self.loading.is_terminated();
         if !is_due || task.as_mut().is_some_and(|task| task.now_or_never().is_none()) {
             return;

@@ -79,7 +79,9 @@ impl Producers {
     pub fn note(&mut self, batch: Producer, offset: i64, now: Timestamp) {
         let latest = Stored { first: batch.first, last: batch.last, offset };
         let (records, earlier) = (steps(batch.first, batch.last) + 1, Vec::new());
-        let mut history = History { epoch: batch.epoch, latest, earlier, records, counted_at: now };
+        // It began at 0, even if compaction or retention has taken its earlier batches.
+        let known = records.max(batch.last as u32 + 1);
+        let mut history = History { epoch: batch.epoch, latest, earlier, records: known, counted_at: now };
         if let Some(before) = self.histories.remove(&batch.id) {
             self.by_age.remove(&(before.latest.offset, batch.id));
             if before.epoch == batch.epoch && steps(before.latest.last, batch.first) == 1 {

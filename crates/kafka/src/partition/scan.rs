@@ -1,7 +1,7 @@
 //! Finds batches by offset or by time: in the cache, or by counting again from a checkpoint.
 
 use anabranch_model::{Error, Result};
-use anabranch_records::Batch;
+use anabranch_records::{Batch, Record};
 
 use super::Followed;
 use crate::tuning::SCAN_WINDOW_BYTES;
@@ -35,7 +35,7 @@ impl Followed {
             for counted in counter.next().await? {
                 *bookmark = counted.from;
                 // What lies past the end would be beyond the high watermark that goes with it.
-                if counted.from.offset >= end.offset
+                if counted.batch.first_offset() >= end.offset
                     || (counted.batch.end_offset() > offset && !take(&counted.batch))
                 {
                     return Ok(());
@@ -46,8 +46,8 @@ impl Followed {
         Ok(())
     }
 
-    /// The offset and the time of the first record whose time is this or later.
-    pub async fn find_time(&self, time_ms: i64) -> Result<Option<(i64, i64)>> {
+    /// The offset and the time of the first record whose time is this or later, from an offset on.
+    pub async fn find_time(&self, time_ms: i64, least_offset: i64) -> Result<Option<(i64, i64)>> {
         let mut searched = self.state.lock().log.head();
         loop {
             let stretch = self.state.lock().log.stretch_with_time(time_ms, searched);
@@ -56,7 +56,7 @@ impl Followed {
             while counter.reached().rank() < end.rank() {
                 for counted in counter.next().await?.iter().filter(|it| it.batch.latest_time_ms() >= time_ms)
                 {
-                    if let Some(found) = first_record_from(&counted.batch, time_ms)? {
+                    if let Some(found) = first_record_from(&counted.batch, time_ms, least_offset)? {
                         return Ok(Some(found));
                     }
                 }
@@ -66,8 +66,10 @@ impl Followed {
     }
 }
 
-fn first_record_from(batch: &Batch, time_ms: i64) -> Result<Option<(i64, i64)>> {
-    let find = || batch.records()?.find(|it| !it.as_ref().is_ok_and(|it| it.time_ms < time_ms)).transpose();
+fn first_record_from(batch: &Batch, time_ms: i64, least_offset: i64) -> Result<Option<(i64, i64)>> {
+    let offset_of = |record: &Record| batch.first_offset().saturating_add(record.offset_delta.into());
+    let is_earlier = |record: &Record| record.time_ms < time_ms || offset_of(record) < least_offset;
+    let find = || batch.records()?.find(|it| !it.as_ref().is_ok_and(is_earlier)).transpose();
     let found = find().map_err(|flaw| Error::Damaged(flaw.to_string()))?;
-    Ok(found.map(|record| (batch.first_offset().saturating_add(record.offset_delta.into()), record.time_ms)))
+    Ok(found.map(|record| (offset_of(&record), record.time_ms)))
 }

@@ -22,6 +22,7 @@ pub fn describe(call: &Unparsed) -> Option<String> {
     one_of!(
         control::CreateStream,
         control::ConfigureStream,
+        control::ChangeTopic,
         control::DeleteStream,
         control::Scale,
         control::SetCompaction,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anabranch_model::Address;
 use anabranch_platform::{Env, Socket};
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
@@ -39,6 +39,18 @@ pub struct Fetched {
     pub bytes: Bytes,
     pub start: i64,
     pub end: i64,
+}
+
+impl Fetched {
+    /// Just past its last batch, which may have no records.
+    pub fn next_offset(&self) -> Option<i64> {
+        let (mut rest, mut next) = (&self.bytes[..], None);
+        while !rest.is_empty() {
+            let (first, length, last_delta) = (rest.get_i64(), rest.get_i32(), (&rest[11..]).get_i32());
+            (next, rest) = (Some(first + i64::from(last_delta) + 1), &rest[length as usize..]);
+        }
+        next
+    }
 }
 
 impl Connection {
@@ -191,8 +203,16 @@ pub fn fetch_request(topic: &str, partition: i32, offset: i64, limit_bytes: i32)
 
 /// Each record has a time and a value.
 pub fn batch(sequence: Option<Sequence>, records: impl IntoIterator<Item = (i64, Bytes)>) -> Bytes {
+    keyed_batch(sequence, records.into_iter().map(|(time_ms, value)| (time_ms, None, Some(value))))
+}
+
+/// Each has a time, a key and a value.
+pub fn keyed_batch(
+    sequence: Option<Sequence>,
+    records: impl IntoIterator<Item = (i64, Option<Bytes>, Option<Bytes>)>,
+) -> Bytes {
     let (producer_id, producer_epoch, first) = sequence.unwrap_or((-1, -1, -1));
-    let record = |(index, (timestamp, value))| Record {
+    let record = |(index, (timestamp, key, value))| Record {
         transactional: false,
         control: false,
         delete_horizon: false,
@@ -203,8 +223,8 @@ pub fn batch(sequence: Option<Sequence>, records: impl IntoIterator<Item = (i64,
         offset: i64::from(index),
         sequence: first.wrapping_add(index),
         timestamp,
-        key: None,
-        value: Some(value),
+        key,
+        value,
         headers: Default::default(),
     };
     let (records, mut bytes) = (Vec::from_iter((0..).zip(records).map(record)), BytesMut::new());

@@ -13,7 +13,7 @@ use anabranch_registry::Registry;
 use futures::future::BoxFuture;
 
 pub use self::connection::{
-    Connection, Fetched, Sequence, batch, fetch_request, produce_request, topic_name,
+    Connection, Fetched, Sequence, batch, fetch_request, keyed_batch, produce_request, topic_name,
 };
 pub use self::member::{Answer, Member, answer};
 pub use self::producer::{Cluster, produce};

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anabranch_model::Address;
 use anabranch_platform::Env;
 use bytes::Bytes;
+use kafka_protocol::ResponseError;
 use kafka_protocol::messages::MetadataRequest;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 
@@ -57,7 +58,8 @@ impl Cluster {
     }
 }
 
-/// Sends the batches, with `pause` between new ones, and gives each one's offset. `choose` may put another listener in the
+/// Sends the batches, with `pause` between new ones, and gives each one's offset, or -1 if that is no longer
+/// known. `choose` may put another listener in the
 /// leader's place. No error that a client would not retry may come.
 pub async fn produce(
     cluster: &Cluster,
@@ -79,6 +81,7 @@ pub async fn produce(
                 }
                 match connection.receive_offset().await? {
                     Ok(offset) => offsets.push(offset),
+                    Err(ResponseError::DuplicateSequenceNumber) => offsets.push(-1),
                     Err(error) if error.is_retriable() => return Err(io::Error::other(error)),
                     Err(error) => panic!("batch {} for partition {partition} got {error}", offsets.len()),
                 }

@@ -1,5 +1,6 @@
 //! Every call in every version that is listed, and the errors for what is not served.
 
+use anabranch_client::Compaction;
 use anabranch_sim::kafka::{Connection, batch, fetch_request, produce_request, topic_name};
 use anabranch_world::World;
 use kafka_protocol::ResponseError::{self, *};
@@ -12,6 +13,7 @@ use kafka_protocol::messages::*;
 use kafka_protocol::protocol::Request;
 
 use super::site::{Site, TOPIC, numbered};
+use crate::rig::SECOND;
 
 pub async fn versions<R: Request>(connection: &mut Connection) -> impl Iterator<Item = i16> + use<R> {
     let listed = connection.call(&ApiVersionsRequest::default(), 0).await.unwrap().api_keys;
@@ -114,6 +116,12 @@ fn the_cluster_is_described_in_every_version() {
                 assert_eq!(error(code), Some(InvalidTopicException), "{name}");
             }
         }
+        for version in versions::<DescribeClusterRequest>(&mut connection).await {
+            assert_eq!(
+                connection.call(&DescribeClusterRequest::default(), version).await.unwrap().brokers.len(),
+                3
+            );
+        }
         for version in versions::<FindCoordinatorRequest>(&mut connection).await {
             let request =
                 FindCoordinatorRequest::default()
@@ -143,7 +151,7 @@ fn topics_are_created_configured_and_deleted_in_every_version() {
             let name = &format!("topic-{version}");
             for (request, expected) in [
                 (creation(name, 0, &[]), Some(InvalidPartitions)),
-                (creation(name, 2, &[("cleanup.policy", "compact")]), Some(InvalidConfig)),
+                (creation(name, 2, &[("cleanup.policy", "shred")]), Some(InvalidConfig)),
                 (creation(name, 2, &[("retention.ms", "soon")]), Some(InvalidConfig)),
                 (creation(name, 2, &[]).with_validate_only(true), None),
                 (creation(name, 2, &[("retention.bytes", "500"), ("segment.ms", "1")]), None),
@@ -215,5 +223,117 @@ fn a_client_that_is_too_new_is_told_the_versions_and_any_other_call_ends_the_con
         let response = connection.receive::<ApiVersionsRequest>(0).await.unwrap();
         assert!(error(response.error_code) == Some(UnsupportedVersion) && !response.api_keys.is_empty());
         assert!(connection.call(&ShareFetchRequest::default(), 1).await.is_err());
+    });
+}
+
+#[test]
+fn a_topics_settings_come_back_as_they_were_set_and_decide_its_retention_and_compaction() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 1).await;
+        let mut connection = site.connect(&site.cluster.seeds[0]).await;
+        let set = async |connection: &mut Connection| {
+            let resource =
+                DescribeConfigsResource::default().with_resource_type(2).with_resource_name("table".into());
+            let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
+            let configs = connection.call(&request, 4).await.unwrap().results.remove(0).configs.into_iter();
+            let own = configs
+                .filter(|it| it.config_source == 1)
+                .map(|it| format!("{}={}", it.name, it.value.unwrap()));
+            Vec::from_iter(own).join(" ")
+        };
+        let configs = [("cleanup.policy", "compact"), ("retention.ms", "5000"), ("segment.ms", "1")];
+        assert_eq!(
+            connection.call(&creation("table", 1, &configs), 6).await.unwrap().topics[0].error_code,
+            0
+        );
+        let table = site.rig.client.stream("table").await.unwrap();
+        let real = async || {
+            table
+                .describe()
+                .await
+                .map(|it| (it.summary.settings.retention.age, it.summary.compaction))
+                .unwrap()
+        };
+        assert_eq!(set(&mut connection).await, "retention.ms=5000 cleanup.policy=compact segment.ms=1");
+        assert_eq!(real().await, (None, Some(Compaction::default())));
+        for (operation, name, value, expected) in [
+            (2, "cleanup.policy", "delete", (Some(5 * SECOND), None)),
+            (3, "cleanup.policy", "delete", (None, Some(Compaction::default()))),
+            (0, "delete.retention.ms", "1000", (None, Some(Compaction { keep_tombstones: SECOND }))),
+            (0, "min.compaction.lag.ms", "1", (None, None)),
+        ] {
+            let config = AlterableConfig::default().with_name(name.into()).with_value(Some(value.into()));
+            let resource =
+                AlterConfigsResource::default().with_resource_type(2).with_resource_name("table".into());
+            let resources = vec![resource.with_configs(vec![config.with_config_operation(operation)])];
+            let request = IncrementalAlterConfigsRequest::default().with_resources(resources);
+            assert_eq!(connection.call(&request, 1).await.unwrap().responses[0].error_code, 0);
+            assert_eq!(real().await, expected, "{name}");
+        }
+        for version in versions::<AlterConfigsRequest>(&mut connection).await {
+            let config = alter_configs_request::AlterableConfig::default().with_name("retention.ms".into());
+            let resource = alter_configs_request::AlterConfigsResource::default().with_resource_type(2);
+            let resource = resource
+                .with_resource_name("table".into())
+                .with_configs(vec![config.with_value(Some("7000".into()))]);
+            let request = AlterConfigsRequest::default().with_resources(vec![resource]);
+            assert_eq!(connection.call(&request, version).await.unwrap().responses[0].error_code, 0);
+        }
+        assert_eq!(
+            (set(&mut connection).await, real().await),
+            ("retention.ms=7000".into(), (Some(7 * SECOND), None))
+        );
+        table.configure(Default::default()).await.unwrap();
+        table.set_compaction(Some(Compaction::default())).await.unwrap();
+        assert_eq!(set(&mut connection).await, "cleanup.policy=compact delete.retention.ms=86400000");
+    });
+}
+
+#[test]
+fn only_a_topic_can_have_a_long_name_or_one_that_starts_with_an_underscore() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 1).await;
+        let mut connection = site.connect(&site.cluster.seeds[0]).await;
+        for name in ["__heartbeats", &"x".repeat(249)] {
+            assert!(site.rig.client.create_stream(name, 1, Default::default()).await.is_err());
+            assert_eq!(connection.call(&creation(name, 1, &[]), 6).await.unwrap().topics[0].error_code, 0);
+            let batches = [numbered(7, 0..2)];
+            assert_eq!(
+                anabranch_sim::kafka::produce(&site.cluster, (name, 0), &batches, SECOND, |it| it).await,
+                [0]
+            );
+            let mut member = site.member();
+            assert_eq!(
+                (member.commit(name, &[(0, 2)]).await, member.committed(name, 0).await),
+                (Ok(()), Ok(2))
+            );
+        }
+        let code =
+            connection.call(&creation(&"x".repeat(250), 1, &[]), 6).await.unwrap().topics[0].error_code;
+        assert_eq!(error(code), Some(InvalidTopicException));
+    });
+}
+
+#[test]
+fn what_is_listed_but_not_served_gets_its_error_in_every_version() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 1).await;
+        let mut connection = site.connect(&site.cluster.seeds[0]).await;
+        for version in versions::<CreatePartitionsRequest>(&mut connection).await {
+            let request = CreatePartitionsRequest::default().with_topics(vec![Default::default()]);
+            let code = connection.call(&request, version).await.unwrap().results[0].error_code;
+            assert_eq!(error(code), Some(InvalidPartitions));
+        }
+        for version in versions::<DescribeAclsRequest>(&mut connection).await {
+            let creation = CreateAclsRequest::default().with_creations(vec![Default::default()]);
+            let deletion = DeleteAclsRequest::default().with_filters(vec![Default::default()]);
+            let codes = [
+                connection.call(&DescribeAclsRequest::default(), version).await.unwrap().error_code,
+                connection.call(&creation, version).await.unwrap().results[0].error_code,
+                connection.call(&deletion, version).await.unwrap().filter_results[0].error_code,
+            ];
+            assert_eq!(codes.map(error), [Some(SecurityDisabled); 3]);
+        }
+        assert_eq!(connection.authenticate("PLAIN", String::new()).await.unwrap(), Err(IllegalSaslState));
     });
 }

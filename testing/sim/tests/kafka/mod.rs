@@ -2,6 +2,7 @@
 
 mod calls;
 mod commits;
+mod compaction;
 mod groups;
 mod limits;
 mod native;

@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 
 use anabranch_client::{
-    Compaction, Error, Event, KeyRange, NewEvent, Position, ReadOptions, Sequence, Start, StoredEvent,
-    Stream, Timestamp,
+    Error, Event, KeyRange, NewEvent, Position, ReadOptions, Sequence, Start, StoredEvent, Stream, Timestamp,
 };
 use anabranch_records::Partition;
 use anabranch_sim::kafka::fetch_request;
@@ -14,7 +13,7 @@ use bytes::{Bytes, BytesMut};
 use super::site::{Site, TOPIC, numbered, value};
 use crate::rig::SECOND;
 
-async fn read(topic: &Stream, options: ReadOptions) -> Vec<StoredEvent> {
+pub async fn read(topic: &Stream, options: ReadOptions) -> Vec<StoredEvent> {
     let options = ReadOptions { until: Some(topic.tail().await.unwrap()), ..options };
     let (mut reader, mut events) = (topic.reader(options).await.unwrap(), Vec::new());
     while let Some(batch) = reader.next_batch().await.unwrap() {
@@ -126,7 +125,6 @@ fn what_would_misread_a_topic_is_refused() {
         let says = |error: Option<Error>, text| {
             assert!(error.as_ref().unwrap().to_string().contains(text), "{error:?}")
         };
-        says(site.topic.set_compaction(Some(Compaction::default())).await.err(), "cannot be compacted");
         says(site.topic.worker("group", Default::default()).await.err(), "no stage or sink");
         says(site.topic.sink("group", Default::default()).await.err(), "no stage or sink");
         says(

@@ -1,9 +1,11 @@
 //! Expired records go, and all others keep their offsets.
 
 use anabranch_client::{Retention, StreamSettings};
-use anabranch_sim::kafka::fetch_request;
+use anabranch_sim::kafka::{answer, fetch_request, topic_name};
 use anabranch_world::World;
 use kafka_protocol::ResponseError::OffsetOutOfRange;
+use kafka_protocol::messages::DeleteRecordsRequest;
+use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
 
 use super::site::{Site, TOPIC, numbered, sole_producers};
 use crate::rig::{Rig, SECOND};
@@ -62,5 +64,46 @@ fn a_topic_loses_nothing_while_no_listener_can_count_what_has_expired() {
         assert_eq!(description.head_offsets, [0, 0]);
         let refusal = topic.expire_topic(description.expired.unwrap(), vec![-1, 0]).await.unwrap_err();
         assert!(refusal.to_string().contains("none can go back"), "{refusal}");
+    });
+}
+
+#[test]
+fn deleted_records_are_gone_at_once_and_free_their_room_only_when_no_other_lies_among_them() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 2).await;
+        let delete = async |partition, offset, version| {
+            let asked = DeleteRecordsPartition::default().with_partition_index(partition).with_offset(offset);
+            let asked =
+                DeleteRecordsTopic::default().with_name(topic_name(TOPIC)).with_partitions(vec![asked]);
+            let request = DeleteRecordsRequest::default().with_topics(vec![asked]);
+            let response = site.connect(&site.cluster.seeds[0]).await.call(&request, version).await.unwrap();
+            let result = &response.topics[0].partitions[0];
+            answer(result.error_code).map(|()| result.low_watermark)
+        };
+        let heads = async || {
+            world.sleep(100 * SECOND).await;
+            site.rig.client.topic(TOPIC).await.unwrap().1.head_offsets
+        };
+        site.produce(0, &[numbered(7, 0..4), numbered(7, 4..8)]).await;
+        site.produce(1, &[numbered(7, 0..2)]).await;
+        assert_eq!(
+            [delete(0, 9, 0).await, delete(0, 6, 1).await, delete(0, 2, 2).await],
+            [Err(OffsetOutOfRange), Ok(6), Ok(6)]
+        );
+        let mut connection = site.connect(&site.cluster.seeds[0]).await;
+        assert_eq!(
+            connection.fetch(&fetch_request(TOPIC, 0, 5, 1000)).await.unwrap().err(),
+            Some(OffsetOutOfRange)
+        );
+        for time_ms in [-2, 0] {
+            assert_eq!(connection.offset_at(TOPIC, 0, time_ms).await.unwrap(), Ok(6));
+        }
+        assert_eq!(heads().await, [0, 0]);
+        assert_eq!((delete(0, -1, 2).await, heads().await), (Ok(8), vec![0, 0]));
+        assert_eq!(site.agreed(1).await, sole_producers(7, 2));
+        site.scale(3).await;
+        site.produce(0, &[numbered(7, 8..9)]).await;
+        assert_eq!((delete(1, 2, 2).await, heads().await), (Ok(2), vec![8, 2]));
+        assert_eq!(site.agreed(0).await, sole_producers(7, 9)[8..]);
     });
 }

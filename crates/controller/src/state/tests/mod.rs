@@ -176,6 +176,7 @@ impl Story {
     pub fn create_with(&mut self, name: &str, segments: u32, partitions: Option<u32>) -> StreamId {
         let (request_id, name) = (self.request_id(), name.parse::<StreamName>().unwrap());
         let request = CreateStream {
+            topic: Default::default(),
             request_id,
             name: name.clone(),
             segments,

@@ -31,7 +31,7 @@ macro_rules! kinds {
 
 kinds! {
     Clock Placement Progress RequestIdsIssued Request CreateStream ConfigureStream DeleteStream OpenStream PlanScale Scale
-    RetainAhead ExpireTopic
+    RetainAhead ExpireTopic ChangeTopic
     CreateTrackedStream AcceptLosses Backlogs
     Cut Retain Begin JoinTxn Renew HandIn Close Commit Abort Sweep GiveUpPieces JoinGroup ShareOut Release LeaveGroup
     DeleteGroup FreeClient AdoptStream WithholdOrders ReleaseOrders Forget Compaction CreateChangelog BeginChained

@@ -160,8 +160,14 @@ fn a_name_is_created_once_and_gets_a_new_id_after_its_deletion() {
     let mut story = Story::default();
     let first = story.create("payments", 1);
     let (request_id, name) = (story.request_id(), "payments".parse().unwrap());
-    let again =
-        CreateStream { request_id, name, segments: 1, settings: StreamSettings::default(), partitions: None };
+    let again = CreateStream {
+        request_id,
+        name,
+        segments: 1,
+        settings: StreamSettings::default(),
+        partitions: None,
+        topic: Default::default(),
+    };
     assert!(matches!(story.state.streams.admit_create(&again, &story.limits), Err(Error::StreamExists(_))));
 
     story.begin_scale(first, &ScalePlan::To(2)).unwrap();

@@ -1,10 +1,10 @@
-use anabranch_wire::calls::control::{ExpireTopic, TopicDescription};
+use anabranch_wire::calls::control::{ExpireTopic, TopicChange, TopicDescription};
 
 use super::retention::round;
 use super::*;
 
 fn describe(story: &Story, topic: StreamId) -> TopicDescription {
-    story.state.describe_topic(story.stream(topic), story.state.clock.uptime).unwrap().unwrap()
+    story.state.describe_topic(story.stream(topic), true, story.state.clock.uptime).unwrap().unwrap()
 }
 
 fn admit(story: &Story, request: &ExpireTopic) -> Result<Option<Record>> {
@@ -22,6 +22,8 @@ pub fn expire_a_topic(story: &mut Story) -> (StreamId, ExpireTopic) {
     assert_eq!((head.places[0].offset, head_offsets), (Offset(0), vec![0, 0]));
     let request = ExpireTopic { cut: expired.unwrap(), offsets: vec![3, 4] };
     story.apply(admit(story, &request).unwrap().unwrap());
+    let change = TopicChange::Configure([("segment.ms".into(), Some("1".into()))].into());
+    story.apply(story.state.admit_change_topic(topic, change).unwrap().unwrap());
     (topic, request)
 }
 

@@ -147,6 +147,8 @@ pub struct CompactionWork {
 pub struct PassWork {
     pub stream: StreamId,
     pub name: StreamName,
+    /// If it is a topic.
+    pub restarts: Option<super::Restarts>,
     pub new_base: StreamMap,
     pub parts: Vec<PartWork>,
 }

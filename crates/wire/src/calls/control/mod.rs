@@ -108,6 +108,7 @@ crate::service! {
 
         140: OpenTopic -> TopicDescription,
         141: ExpireTopic -> (),
+        142: ChangeTopic -> (),
     }
 }
 

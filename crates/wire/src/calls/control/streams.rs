@@ -16,6 +16,8 @@ pub struct CreateStream {
     pub settings: StreamSettings,
     /// Makes it a topic.
     pub partitions: Option<u32>,
+    /// Only for a topic.
+    pub topic: super::TopicSettings,
 }
 
 /// Gives the stream's latest published epoch. One is published when all its segments have been created and all

@@ -1,12 +1,18 @@
 //! Topics: streams whose events are batches of Kafka's records, each for one of a fixed number of partitions.
 
-use anabranch_model::{Position, Retention, SegmentId, StreamMap, StreamName};
+use std::collections::BTreeMap;
+
+use anabranch_model::{Compaction, Position, Retention, SegmentId, StreamId, StreamMap, StreamName};
 use serde::{Deserialize, Serialize};
+
+use super::RequestId;
 
 /// Takes the place of [`OpenStream`](super::OpenStream), which refuses a topic so that no client misreads one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenTopic {
     pub name: StreamName,
+    /// See [`TopicDescription::cuts`].
+    pub lists_cuts: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +26,33 @@ pub struct TopicDescription {
     /// A later cut before which all has expired, if the head can move now.
     pub expired: Option<Position>,
     pub restarts: Restarts,
+    pub settings: TopicSettings,
+    /// Where each partition begins for Kafka's clients. That is past the head if they have deleted records.
+    pub first_offsets: Vec<i64>,
+    /// If they have, and it was asked for: a few cuts that the head could move to, oldest first and ever further apart.
+    pub cuts: Vec<Position>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TopicSettings {
+    /// What Kafka's clients have set. The controller only keeps it.
+    pub configs: BTreeMap<String, String>,
+    pub compaction: Option<Compaction>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeTopic {
+    pub request_id: RequestId,
+    pub stream: StreamId,
+    pub change: TopicChange,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TopicChange {
+    /// Sets or removes each of these configs.
+    Configure(BTreeMap<String, Option<String>>),
+    /// Raises each of these partitions' first offsets.
+    DeleteRecords(BTreeMap<u32, i64>),
 }
 
 /// Where a topic's offsets went on after each restore, oldest first: the last segment from before it, and the least offset
@@ -39,7 +72,7 @@ impl TopicDescription {
     }
 }
 
-/// Only for nodes. Moves a topic's head to a cut that has expired, where its partitions have these offsets. It does nothing
+/// Only for nodes. Moves a topic's head to a cut before which all has expired or been deleted, where its partitions have these offsets. It does nothing
 /// if the head has got there already, or the cut is no longer kept.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExpireTopic {

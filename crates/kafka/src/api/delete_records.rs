@@ -1,0 +1,73 @@
+//! DeleteRecords. It raises partitions' first offsets at once, and [retention](crate::retention) frees the room later.
+
+use anabranch_client::TopicChange;
+use anabranch_model::Right;
+use futures::future::join_all;
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
+use kafka_protocol::messages::delete_records_response::{
+    DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
+};
+use kafka_protocol::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
+
+use super::{Answer, Call};
+use crate::broker::Broker;
+use crate::configs::Configs;
+use crate::failure::{Failure, Outcome, error_fields};
+use crate::request::Close;
+use crate::topics::Topic;
+use crate::tuning::CALL_DEADLINE;
+
+const ALL: i64 = -1;
+
+pub async fn delete_records(
+    call: Call,
+    request: DeleteRecordsRequest,
+) -> Result<Answer<DeleteRecordsResponse>, Close> {
+    let mut results = Vec::new();
+    for asked in request.topics {
+        let outcomes =
+            delete_in(&call, &asked).await.unwrap_or_else(|it| vec![Err(it); asked.partitions.len()]);
+        let answer = |(asked, first): (&DeleteRecordsPartition, Outcome<i64>)| {
+            let result = DeleteRecordsPartitionResult::default().with_error_code(error_fields(&first).0);
+            result.with_partition_index(asked.partition_index).with_low_watermark(first.unwrap_or(-1))
+        };
+        let partitions = asked.partitions.iter().zip(outcomes).map(answer).collect();
+        results.push(DeleteRecordsTopicResult::default().with_name(asked.name).with_partitions(partitions));
+    }
+    Ok(Answer(DeleteRecordsResponse::default().with_topics(results), None))
+}
+
+/// Gives each partition's first offset.
+async fn delete_in(
+    Call { broker, caller, .. }: &Call,
+    asked: &DeleteRecordsTopic,
+) -> Outcome<Vec<Outcome<i64>>> {
+    caller.require(Right::Admin, &asked.name)?;
+    let topic = broker.topics.latest(&broker.client, &asked.name).await?;
+    if !Configs::of(&topic.description).allows_deletion() || topic.description.head.places[0].is_compacted() {
+        return Err(Failure::new(Code::PolicyViolation, "the topic is compacted"));
+    }
+    let firsts = join_all(asked.partitions.iter().map(|it| first_after(broker, &topic, it))).await;
+    let raised = asked.partitions.iter().zip(&firsts);
+    let raised = raised.filter_map(|(it, first)| Some((it.partition_index as u32, *first.as_ref().ok()?)));
+    let own = broker.topics.latest(&caller.client(broker).await?, &asked.name).await?.stream;
+    if own.id() != topic.stream.id() {
+        return Err(Failure::try_again("the topic has been made again"));
+    }
+    own.change_topic(TopicChange::DeleteRecords(raised.collect())).await?;
+    broker.topics.forget(own.name());
+    Ok(firsts)
+}
+
+async fn first_after(broker: &Broker, topic: &Topic, asked: &DeleteRecordsPartition) -> Outcome<i64> {
+    let partition = topic.partition(asked.partition_index)?;
+    let followed = broker.partitions.get(topic, partition);
+    let behind = || Failure::try_again("the partition's end is not known yet");
+    let end = broker.env.timeout(CALL_DEADLINE, followed.true_end()).await.ok_or_else(behind)??;
+    match asked.offset {
+        ALL => Ok(end),
+        offset if (0..=end).contains(&offset) => Ok(offset.max(topic.first_offset(partition))),
+        _ => Err(Failure::new(Code::OffsetOutOfRange, "the partition has no such offset")),
+    }
+}
