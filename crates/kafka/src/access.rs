@@ -111,6 +111,16 @@ impl Caller {
         bearer.judge(outcome, Code::GroupAuthorizationFailed)
     }
 
+    /// For using any transactional id.
+    pub fn require_writer(&self) -> Outcome<()> {
+        let Some(bearer @ Bearer { principal, .. }) = self.0.as_deref() else { return Ok(()) };
+        let may_write = principal.may_write_some_stream();
+        bearer.judge(
+            principal.require_that(may_write, "may write to no stream"),
+            Code::TransactionalIdAuthorizationFailed,
+        )
+    }
+
     /// What has no owner dates from before the cluster was secure, and goes to the next client to use it.
     pub fn require_owner(&self, owner: &Option<ClientName>) -> Outcome<()> {
         let Some(bearer @ Bearer { principal, .. }) = self.0.as_deref() else { return Ok(()) };

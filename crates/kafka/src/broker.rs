@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anabranch_client::Client;
@@ -21,7 +22,7 @@ use crate::topics::Topics;
 use crate::tuning::{
     CALL_DEADLINE, LONGEST_WAIT, MEMORY_BYTES_PER_CONNECTION, MEMORY_BYTES_PER_TLS_CONNECTION,
 };
-use crate::{connection, retention};
+use crate::{connection, retention, transactions};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -61,6 +62,10 @@ pub(crate) struct Broker {
     pub topics: Topics,
     pub partitions: Partitions,
     pub coordinators: Coordinators,
+    /// Random, so that its connections are not mistaken for those of another listener or an earlier run.
+    pub run: u64,
+    /// How many it has taken.
+    pub connections: AtomicU64,
 }
 
 /// It fails only if a secure cluster gives it no `security`, since it would then let anyone in with a node's rights.
@@ -78,6 +83,7 @@ pub async fn run(
     let broker = Broker::connect(&env, settings, security).await;
     metrics::report(&broker);
     let _takeovers = env.spawn(broker.clone().take_up_shards());
+    let _calls = env.spawn(transactions::remote::serve(broker.clone()));
     let _tasks = (env.spawn(retention::run(broker.clone())), env.spawn(broker.clone().drop_what_is_idle()));
     let mut backoff = Backoff::default();
     loop {
@@ -127,6 +133,8 @@ impl Broker {
             security,
             places: Places::new(connections),
             traffic: Traffic::default(),
+            run: env.random(),
+            connections: AtomicU64::new(0),
             env: env.clone(),
             memory: Memory::new(settings.memory_bytes),
             brokers: Brokers::cached(env, &client, &settings),

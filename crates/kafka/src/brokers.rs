@@ -92,6 +92,12 @@ impl Brokers {
         self.nodes.iter().find(|node| node.id == id).expect("every leader is listed")
     }
 
+    /// Where the other listeners call it.
+    pub fn host_of(&self, id: BrokerId) -> Option<&Address> {
+        let has_it = |listener: &Option<Address>| listener.as_ref().is_some_and(|it| Node::at(it).id == id);
+        self.answers.iter().find(|(_, (_, listener))| has_it(listener)).map(|(host, _)| host)
+    }
+
     /// For work that any one listener can do.
     pub fn chosen_for(&self, name: &[u8]) -> &Node {
         &self.nodes[Checksum::of(name).0 as usize % self.nodes.len()]

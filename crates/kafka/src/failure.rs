@@ -34,6 +34,11 @@ impl Failure {
         )
     }
 
+    /// For a transaction's coordinator, whose client must not give up while the outcome is open.
+    pub fn of_store(error: Error) -> Self {
+        Self::new(Code::CoordinatorNotAvailable, error)
+    }
+
     #[must_use]
     pub fn with_code(self, code: Code) -> Self {
         Self { code, ..self }

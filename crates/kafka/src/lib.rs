@@ -12,6 +12,7 @@
 //! | `partition` | counts a partition's records, and stores each producer's batch once |
 //! | `coordinators` | the fenced log that keeps groups and transactional ids |
 //! | `groups` | consumer groups, and their offsets |
+//! | `transactions` | transactional ids, and their records on the way to a commit |
 //! | `retention` | tells the controller the offsets at which expired records end |
 
 mod access;
@@ -21,7 +22,6 @@ mod brokers;
 mod cached;
 mod configs;
 mod connection;
-#[allow(dead_code, unused_imports, reason = "transactions are about to use it")]
 mod coordinators;
 mod failure;
 #[cfg(test)]
@@ -36,6 +36,7 @@ mod request;
 mod retention;
 mod sasl;
 mod topics;
+mod transactions;
 mod tuning;
 
 pub use access::{Security, Tls};

@@ -129,3 +129,21 @@ pub const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
 pub const MAX_STRANGERS_REQUEST_BYTES: usize = 4 << 10;
 /// What TLS may hold for a connection, in both directions.
 pub const MEMORY_BYTES_PER_TLS_CONNECTION: usize = 128 << 10;
+
+/// Flink asks for an hour, where Kafka allows a quarter of one. With the slack it is within the controller's day.
+pub const LONGEST_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(12 * 3600);
+/// The store's own timeout comes so much later. It is for a transaction that no coordinator knows of, or can reach.
+pub const STORES_TIMEOUT_SLACK: Duration = Duration::from_secs(60);
+/// A transaction may outlast its timeout by this much. In Kafka it is ten times as long.
+pub const TRANSACTION_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// As in Kafka.
+pub const TRANSACTIONAL_IDS_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
+/// Those that a producer has written to in one epoch, and those whose offsets it sends. They all go in one row.
+pub const MAX_TRANSACTION_PARTITIONS: usize = 10_000;
+pub const MEMORY_BYTES_PER_TRANSACTION_PARTITION: usize = 64;
+/// A connection remembers where to write so many partitions, and asks the coordinator again for any more.
+pub const MAX_GRANTS: usize = 256;
+/// A producer that takes an id over waits no longer than this for the last one's shadows to be closed.
+pub const FENCE_PATIENCE: Duration = Duration::from_secs(1);
+/// A coordinator that is silent for so long may have been replaced, which takes about a second.
+pub const LISTENER_CALL_PATIENCE: Duration = Duration::from_secs(2);

@@ -160,6 +160,10 @@ impl Principal {
         self.grants.iter().any(|grant| grant.includes(Right::Read))
     }
 
+    pub fn may_write_some_stream(&self) -> bool {
+        self.grants.iter().any(|grant| grant.includes(Right::Write))
+    }
+
     pub fn is_cluster_admin(&self) -> bool {
         self.may_everywhere(Right::Admin)
     }

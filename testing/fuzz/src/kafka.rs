@@ -8,6 +8,7 @@ use anabranch_sim::kafka::{
 use anabranch_sim::pipeline::{Deployment, Tuning};
 use anabranch_world::World;
 use bytes::Bytes;
+use kafka_protocol::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
@@ -79,7 +80,7 @@ fn any_request(dice: &mut Dice, connection: &Connection) -> Vec<u8> {
     let number = (dice.edge() as i64).wrapping_sub(dice.pick(&[0, 1, 2]));
     let (config, value) =
         (dice.pick(&["retention.ms", "retention.bytes", "x"]).into(), Some(number.to_string().into()));
-    match dice.below(14) {
+    match dice.below(17) {
         0 => encode(dice, connection, ApiVersionsRequest::default()),
         1 => {
             let topics = vec![MetadataRequestTopic::default().with_name(Some(topic_name(name)))];
@@ -114,6 +115,7 @@ fn any_request(dice: &mut Dice, connection: &Connection) -> Vec<u8> {
             let asked = ListOffsetsTopic::default().with_name(topic_name(name)).with_partitions(asked);
             encode(dice, connection, ListOffsetsRequest::default().with_topics(vec![asked]))
         }
+        14..=16 => transactional_request(dice, connection, (name, partition), number),
         9 | 10 => {
             let request =
                 fetch_request(name, partition, number, dice.edge() as i32).with_max_bytes(dice.edge() as i32);
@@ -125,6 +127,44 @@ fn any_request(dice: &mut Dice, connection: &Connection) -> Vec<u8> {
             encode(dice, connection, request)
         }
     }
+}
+
+/// Its producer is seldom the id's, since that is drawn at random.
+fn transactional_request(
+    dice: &mut Dice,
+    connection: &Connection,
+    (name, partition): (&str, i32),
+    number: i64,
+) -> Vec<u8> {
+    let id = TransactionalId(dice.pick(&["till", "till", ""]).into());
+    let request = match dice.below(7) {
+        0 => {
+            let request = InitProducerIdRequest::default().with_transactional_id(Some(id));
+            return encode(dice, connection, request.with_transaction_timeout_ms(number as i32));
+        }
+        1 => {
+            let topics = vec![
+                AddPartitionsToTxnTopic::default()
+                    .with_name(topic_name(name))
+                    .with_partitions(vec![partition]),
+            ];
+            let request = AddPartitionsToTxnRequest::default().with_v3_and_below_topics(topics);
+            connection.encode(&request.with_v3_and_below_transactional_id(id), 3)
+        }
+        2 => connection.encode(
+            &EndTxnRequest::default().with_transactional_id(id).with_producer_epoch(number as i16),
+            5,
+        ),
+        3 => connection.encode(
+            &TxnOffsetCommitRequest::default().with_transactional_id(id).with_group_id(GroupId("app".into())),
+            5,
+        ),
+        4 => connection.encode(&ListTransactionsRequest::default().with_duration_filter(number), 1),
+        5 => connection.encode(&DescribeTransactionsRequest::default().with_transactional_ids(vec![id]), 0),
+        _ => connection
+            .encode(&produce_request(name, partition, bent_batch(dice)).with_transactional_id(Some(id)), 12),
+    };
+    request.to_vec()
 }
 
 pub fn requests(mut dice: Dice) {

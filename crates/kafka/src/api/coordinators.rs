@@ -1,11 +1,8 @@
-//! FindCoordinator and InitProducerId.
+//! FindCoordinator.
 
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::find_coordinator_response::Coordinator;
-use kafka_protocol::messages::{
-    BrokerId, FindCoordinatorRequest, FindCoordinatorResponse, InitProducerIdRequest, InitProducerIdResponse,
-    ProducerId,
-};
+use kafka_protocol::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
 use kafka_protocol::protocol::StrBytes;
 
 use super::{Answer, Call};
@@ -45,20 +42,4 @@ pub async fn find(
         coordinators.push(find(key).await);
     }
     Ok(Answer(response.with_coordinators(coordinators), None))
-}
-
-/// An idempotent producer's id is random, so nothing is stored until it writes.
-pub async fn init_producer_id(
-    Call { broker, .. }: Call,
-    request: InitProducerIdRequest,
-) -> Result<Answer<InitProducerIdResponse>, Close> {
-    let response = match request.transactional_id {
-        None => {
-            InitProducerIdResponse::default().with_producer_id(ProducerId((broker.env.secret() >> 1) as i64))
-        }
-        Some(_) => InitProducerIdResponse::default()
-            .with_error_code(Code::UnsupportedVersion.code())
-            .with_producer_epoch(-1),
-    };
-    Ok(Answer(response, None))
 }

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anabranch_model::{Right, StreamId};
-use bytes::{Buf, Bytes};
+use anabranch_model::{Right, StreamId, Timestamp};
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::offset_commit_response::{
@@ -26,7 +26,7 @@ use kafka_protocol::messages::{
 };
 
 use super::{Answer, Budget, Call};
-use crate::coordinators::Change;
+use crate::coordinators::{Change, Shard};
 use crate::failure::{Failure, Outcome, error_fields};
 use crate::groups::{self, Committed, Group, Identity, hooks};
 use crate::request::Close;
@@ -41,43 +41,44 @@ const BATCHED: i16 = 8;
 type Asked = Vec<(TopicName, Vec<i32>)>;
 type Found = Vec<(TopicName, Vec<(i32, Outcome<Option<Committed>>)>)>;
 
-pub async fn commit(call: Call, request: OffsetCommitRequest) -> Result<Answer<OffsetCommitResponse>, Close> {
-    let (name, at) = (request.group_id.to_string(), call.broker.env.wall_clock());
-    let topics = look_up(&call, request.topics.iter().map(|topic| topic.name.clone()).collect(), true).await;
-    let (mut rows, mut outcomes) = (BTreeMap::new(), Vec::new());
-    for (asked, topic) in request.topics.iter().zip(topics) {
-        for it in &asked.partitions {
-            let metadata = it.committed_metadata.as_deref().unwrap_or_default();
-            outcomes.push(topic.clone().and_then(|topic| {
-                topic.partition(it.partition_index)?;
-                if metadata.len() > MAX_OFFSET_METADATA_BYTES {
-                    return Err(Failure::new(Code::OffsetMetadataTooLarge, "its metadata is too long"));
-                }
-                let row = Committed {
-                    topic: topic.stream.id(),
-                    offset: it.committed_offset,
-                    metadata: metadata.into(),
-                    at,
-                };
-                rows.insert((asked.name.as_str(), it.partition_index), row);
-                Ok(())
-            }));
-        }
+/// The offsets of one commit.
+pub(super) struct NewOffsets {
+    group: String,
+    at: Timestamp,
+    rows: BTreeMap<(String, i32), Committed>,
+}
+
+impl NewOffsets {
+    pub fn new(call: &Call, group: &str) -> Self {
+        Self { group: group.to_owned(), at: call.broker.env.wall_clock(), rows: BTreeMap::new() }
     }
-    let store = async {
-        let shard = groups::shard_of(&call.broker, &name).await?;
-        let turn = shard.lock(&name).await;
-        groups::require_access(&shard, &name, &call.caller)?;
-        let identity = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
-        let (generation, now) = (request.generation_id_or_member_epoch, call.broker.env.now());
-        let admitted = groups::inspect(&shard, &name, |group| group.admit_commit(&identity, generation, now));
-        if admitted.is_err() || rows.is_empty() {
-            drop(turn);
-            return groups::vouch(&shard, admitted).await;
+
+    pub fn add(
+        &mut self,
+        topic: &Outcome<Arc<Topic>>,
+        index: i32,
+        offset: i64,
+        metadata: Option<&str>,
+    ) -> Outcome<()> {
+        let (topic, metadata) = (topic.clone()?, metadata.unwrap_or_default());
+        topic.partition(index)?;
+        if metadata.len() > MAX_OFFSET_METADATA_BYTES {
+            return Err(Failure::new(Code::OffsetMetadataTooLarge, "its metadata is too long"));
         }
-        let (mut changes, mut bytes, mut growth) = (Vec::new(), 0, 0);
-        for ((topic, partition), row) in &rows {
-            let key = (name.clone(), (*topic).to_owned(), *partition);
+        let row = Committed { topic: topic.stream.id(), offset, metadata: metadata.into(), at: self.at };
+        self.rows.insert((topic.stream.name().to_string(), index), row);
+        Ok(())
+    }
+
+    pub fn partitions(&self) -> BTreeSet<(String, i32)> {
+        self.rows.keys().cloned().collect()
+    }
+
+    /// Fails unless the shard has room for them, and for `growth` more bytes.
+    pub fn changes(&self, shard: &Shard, mut growth: usize) -> Outcome<Vec<Change>> {
+        let (mut changes, mut bytes) = (Vec::new(), 0);
+        for ((topic, partition), row) in &self.rows {
+            let key = (self.group.clone(), topic.clone(), *partition);
             let change = Change::put(&key, row);
             bytes += change.bytes();
             growth += shard
@@ -90,7 +91,36 @@ pub async fn commit(call: Call, request: OffsetCommitRequest) -> Result<Answer<O
         if bytes > MAX_SHARD_APPEND_BYTES {
             return Err(Failure::new(Code::InvalidCommitOffsetSize, "it commits too much at once"));
         }
-        shard.require_room(growth)?;
+        shard.require_room(growth).map(|()| changes)
+    }
+}
+
+pub async fn commit(call: Call, request: OffsetCommitRequest) -> Result<Answer<OffsetCommitResponse>, Close> {
+    let (name, names) =
+        (request.group_id.to_string(), request.topics.iter().map(|it| it.name.clone()).collect());
+    let (mut offsets, mut outcomes) = (NewOffsets::new(&call, &name), Vec::new());
+    for (asked, topic) in request.topics.iter().zip(look_up(&call, names, Some(Right::Read)).await) {
+        for it in &asked.partitions {
+            outcomes.push(offsets.add(
+                &topic,
+                it.partition_index,
+                it.committed_offset,
+                it.committed_metadata.as_deref(),
+            ));
+        }
+    }
+    let store = async {
+        let shard = groups::shard_of(&call.broker, &name).await?;
+        let turn = shard.lock(&name).await;
+        groups::require_access(&shard, &name, &call.caller)?;
+        let identity = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
+        let (generation, now) = (request.generation_id_or_member_epoch, call.broker.env.now());
+        let admitted = groups::inspect(&shard, &name, |group| group.admit_commit(&identity, generation, now));
+        if admitted.is_err() || offsets.rows.is_empty() {
+            drop(turn);
+            return groups::vouch(&shard, admitted).await;
+        }
+        let changes = offsets.changes(&shard, 0)?;
         // Only a commit that makes the group keeps the others waiting.
         let written = match groups::first_row(&shard, &name, &call.caller) {
             Some(row) => turn.write([vec![row], changes].concat()).left_future(),
@@ -114,9 +144,13 @@ pub async fn commit(call: Call, request: OffsetCommitRequest) -> Result<Answer<O
 }
 
 /// A topic that cannot be looked up at present is a reason to ask the coordinator again.
-async fn look_up(call: &Call, names: Vec<TopicName>, must_read: bool) -> Vec<Outcome<Arc<Topic>>> {
+pub(super) async fn look_up(
+    call: &Call,
+    names: Vec<TopicName>,
+    right: Option<Right>,
+) -> Vec<Outcome<Arc<Topic>>> {
     let find = |name: TopicName| async move {
-        if must_read { call.caller.require(Right::Read, &name) } else { call.caller.require_sight(&name) }?;
+        right.map_or_else(|| call.caller.require_sight(&name), |right| call.caller.require(right, &name))?;
         call.broker.topics.fresh(&name).await
     };
     let recode = |failure: Failure| match failure.code {
@@ -187,7 +221,8 @@ async fn find(
         let shard = groups::shard_of(&call.broker, name).await?;
         shard.require_room(0)?;
         shard.confirm().await?;
-        groups::require_sight(&shard, name, &call.caller).map(|()| shard)
+        groups::require_sight(&shard, name, &call.caller)?;
+        hooks::catch_up(&call.broker, &shard, name).await.map(|()| shard)
     };
     let shard = match confirmed.await {
         Ok(shard) => shard,
@@ -215,7 +250,7 @@ async fn find(
         all.into_iter().collect()
     });
     let mut ids = Vec::new();
-    for topic in look_up(call, asked.iter().map(|(topic, _)| topic.clone()).collect(), false).await {
+    for topic in look_up(call, asked.iter().map(|(topic, _)| topic.clone()).collect(), None).await {
         ids.push(match topic {
             Err(failure) if failure.code == Code::CoordinatorLoadInProgress => return Ok(Err(failure)),
             Err(failure) if failure.code == Code::UnknownTopicOrPartition => Ok(None),
@@ -290,14 +325,8 @@ pub async fn delete(call: Call, request: OffsetDeleteRequest) -> Result<Answer<O
 fn subscriptions(group: &Group) -> Option<BTreeSet<Bytes>> {
     let mut topics = BTreeSet::new();
     for (_, metadata) in group.members().flat_map(|member| &member.protocols) {
-        // In every version, they follow the version's number.
         let mut rest = Some(metadata.clone()).filter(|_| group.row().protocol_type == "consumer")?;
-        rest.try_get_i16().ok()?;
-        for _ in 0..rest.try_get_i32().ok()? {
-            let length =
-                Some(usize::from(rest.try_get_u16().ok()?)).filter(|length| *length <= rest.len())?;
-            topics.insert(rest.split_to(length));
-        }
+        topics.extend(groups::subscription::take_topics(&mut rest)?);
     }
     Some(topics)
 }

@@ -131,6 +131,7 @@ pub async fn delete(call: Call, request: DeleteGroupsRequest) -> Result<Answer<D
 async fn delete_one(call: &Call, name: &str) -> Outcome<()> {
     let shard = groups::shard_of(&call.broker, name).await?;
     shard.require_room(0)?;
+    groups::hooks::catch_up(&call.broker, &shard, name).await?;
     let turn = shard.lock(name).await;
     shard.confirm().await?;
     call.caller.require_reader()?;

@@ -12,16 +12,20 @@ mod members;
 mod metadata;
 mod produce;
 mod topics;
+mod transaction_admin;
+mod transaction_offsets;
+mod transactions;
 
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use kafka_protocol::ResponseError as Code;
-use kafka_protocol::messages::api_versions_response::ApiVersion;
+use kafka_protocol::messages::api_versions_response::{ApiVersion, FinalizedFeatureKey, SupportedFeatureKey};
 use kafka_protocol::messages::{
     ApiKey, ApiVersionsResponse, SaslAuthenticateResponse, SaslHandshakeResponse,
 };
@@ -32,13 +36,14 @@ use crate::access::Caller;
 use crate::broker::Broker;
 use crate::memory::Room;
 use crate::request::{Close, Frame, Header, Reply, RequestRoom};
+use crate::transactions::writer::Grants;
 use crate::tuning::{LEAST_GROUPS_REPLY_ROOM_BYTES, LONGEST_WAIT, UNCOUNTED_BYTES};
 
 /// A client that needs any other call sees that it is missing, and tells its user so. Later versions of these name
 /// topics by id.
 const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
     // The first three are refused, as in Kafka 4. But librdkafka compresses nothing unless they are listed.
-    (ApiKey::Produce, 0..=11),
+    (ApiKey::Produce, 0..=12),
     (ApiKey::Fetch, 4..=12),
     (ApiKey::ListOffsets, 1..=6),
     (ApiKey::Metadata, 0..=9),
@@ -59,7 +64,15 @@ const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
     (ApiKey::ApiVersions, 0..=4),
     (ApiKey::CreateTopics, 2..=6),
     (ApiKey::DeleteTopics, 1..=5),
-    (ApiKey::InitProducerId, 0..=4),
+    (ApiKey::InitProducerId, 0..=5),
+    // Its later versions are for brokers.
+    (ApiKey::AddPartitionsToTxn, 0..=3),
+    (ApiKey::AddOffsetsToTxn, 0..=4),
+    (ApiKey::TxnOffsetCommit, 0..=5),
+    (ApiKey::EndTxn, 0..=5),
+    (ApiKey::ListTransactions, 0..=1),
+    (ApiKey::DescribeTransactions, 0..=0),
+    (ApiKey::DescribeProducers, 0..=0),
     (ApiKey::DeleteRecords, 0..=2),
     (ApiKey::CreatePartitions, 0..=3),
     (ApiKey::DescribeCluster, 0..=2),
@@ -71,6 +84,9 @@ const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
     (ApiKey::IncrementalAlterConfigs, 0..=1),
 ];
 
+/// A client that knows the protocol of KIP-890 uses it if it sees this.
+const TRANSACTION_FEATURE: (&str, i16) = ("transaction.version", 2);
+
 /// It is awaited once all earlier requests have been answered. It gives no reply if the client wants none.
 pub type Pending = BoxFuture<'static, Result<Option<Reply>, Close>>;
 
@@ -79,12 +95,23 @@ pub struct Session {
     pub broker: Arc<Broker>,
     pub caller: Caller,
     address: Option<IpAddr>,
+    /// A later connection has a higher one.
+    number: u64,
     failed_batches: produce::FailedBatches,
+    grants: Grants,
 }
 
 impl Session {
     pub fn new(broker: Arc<Broker>, caller: Caller, address: Option<IpAddr>) -> Self {
-        Self { broker, caller, address, failed_batches: Default::default() }
+        let number = broker.connections.fetch_add(1, Relaxed);
+        Self {
+            broker,
+            caller,
+            address,
+            number,
+            failed_batches: Default::default(),
+            grants: Default::default(),
+        }
     }
 }
 
@@ -94,6 +121,7 @@ pub struct Call {
     pub broker: Arc<Broker>,
     pub caller: Caller,
     pub version: i16,
+    connection: u64,
     client_id: Arc<str>,
     address: Option<IpAddr>,
     room: Arc<Mutex<Option<RequestRoom>>>,
@@ -144,7 +172,14 @@ pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> R
         ApiKey::ListOffsets => call(session, frame, list_offsets::list_offsets).await,
         ApiKey::Metadata => call(session, frame, metadata::metadata).await,
         ApiKey::FindCoordinator => call(session, frame, coordinators::find).await,
-        ApiKey::InitProducerId => call(session, frame, coordinators::init_producer_id).await,
+        ApiKey::InitProducerId => call(session, frame, transactions::init).await,
+        ApiKey::AddPartitionsToTxn => call(session, frame, transactions::add_partitions).await,
+        ApiKey::AddOffsetsToTxn => call(session, frame, transactions::add_offsets).await,
+        ApiKey::TxnOffsetCommit => call(session, frame, transaction_offsets::commit).await,
+        ApiKey::EndTxn => call(session, frame, transactions::end).await,
+        ApiKey::ListTransactions => call(session, frame, transaction_admin::list).await,
+        ApiKey::DescribeTransactions => call(session, frame, transaction_admin::describe).await,
+        ApiKey::DescribeProducers => call(session, frame, transaction_admin::describe_producers).await,
         ApiKey::CreateTopics => call(session, frame, topics::create).await,
         ApiKey::DeleteTopics => call(session, frame, topics::delete).await,
         ApiKey::DescribeConfigs => call(session, frame, configs::describe).await,
@@ -193,8 +228,15 @@ where
     let (broker, caller, address) = (session.broker.clone(), session.caller.clone(), session.address);
     let (request, request_room) = frame.decode(&broker.memory).await?;
     let request_room = Arc::new(Mutex::new(Some(request_room)));
-    let call =
-        Call { broker, caller, version: header.version, client_id, address, room: request_room.clone() };
+    let call = Call {
+        broker,
+        caller,
+        version: header.version,
+        connection: session.number,
+        client_id,
+        address,
+        room: request_room.clone(),
+    };
     Ok(Box::pin(async move {
         let Answer(response, room) = handle(call, request).await?;
         let reply = header.reply(&response, room)?;
@@ -211,7 +253,15 @@ pub fn versions(header: Header) -> Result<Reply, Close> {
         let listed = ApiVersion::default().with_api_key(*key as i16);
         listed.with_min_version(*versions.start()).with_max_version(*versions.end())
     };
-    let response = ApiVersionsResponse::default().with_api_keys(SERVED.iter().map(list).collect());
+    let (name, level) = TRANSACTION_FEATURE;
+    let finalized =
+        FinalizedFeatureKey::default().with_min_version_level(level).with_max_version_level(level);
+    let supported = SupportedFeatureKey::default().with_min_version(1).with_max_version(level);
+    let response = ApiVersionsResponse::default()
+        .with_api_keys(SERVED.iter().map(list).collect())
+        .with_supported_features(vec![supported.with_name(name.into())])
+        .with_finalized_features_epoch(0)
+        .with_finalized_features(vec![finalized.with_name(name.into())]);
     match is_served(header) {
         true => header.reply(&response, None),
         false => header.as_oldest().reply(&response.with_error_code(Code::UnsupportedVersion.code()), None),

@@ -7,6 +7,7 @@ use std::time::Instant;
 use anabranch_model::{Checksum, Right};
 use anabranch_records::{Batch, Partition};
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse, TopicName};
@@ -19,14 +20,24 @@ use crate::failure::{Failure, Outcome, error_fields};
 use crate::partition::Submission;
 use crate::request::{Close, Frame, RequestRoom};
 use crate::topics::Topic;
+use crate::transactions::writer::{TxnBatch, Writes};
 use crate::tuning::{CALL_DEADLINE, PIPELINED_REQUESTS};
+
+/// From this version on, a producer has not told its coordinator of a transaction's partitions.
+const ADDS_PARTITIONS: i16 = 12;
 
 /// One partition's part of a request.
 struct Part {
     index: i32,
     producer: Option<i64>,
     /// With the partition's first offset.
-    submitted: Outcome<(i64, oneshot::Receiver<Outcome<i64>>)>,
+    submitted: Outcome<(i64, Submitted)>,
+}
+
+enum Submitted {
+    Plain(oneshot::Receiver<Outcome<i64>>),
+    /// It is the next of the request's [`Writes`].
+    InTransaction,
 }
 
 struct Terms {
@@ -38,10 +49,13 @@ struct Terms {
 pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> Result<Pending, Close> {
     let (header, session) = (frame.header()?, session.clone());
     let broker = &session.broker;
-    let (ProduceRequest { acks, timeout_ms, topic_data, .. }, room) = frame.decode(&broker.memory).await?;
+    let (ProduceRequest { acks, timeout_ms, topic_data, transactional_id, .. }, room) =
+        frame.decode(&broker.memory).await?;
     // The timeout is for copies to be made. A client that gives little still expects its batch to be tried.
     let terms =
         Terms { deadline: broker.env.now() + wait_of(timeout_ms).max(CALL_DEADLINE), fills_window, room };
+    let (caller, may_add) = (&session.caller, header.version >= ADDS_PARTITIONS);
+    let mut writes = transactional_id.map(|id| Writes::new(&id, caller, may_add, fills_window));
     let mut topics = Vec::new();
     for data in topic_data {
         let topic = match acks {
@@ -52,17 +66,25 @@ pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> R
         for data in data.partition_data {
             let records = data.records.unwrap_or_default();
             let producer = Batch::parse(records.clone()).ok().and_then(|batch| Some(batch.producer()?.id));
-            let submitted = submit(broker, topic.clone(), data.index, records, &terms).await;
+            let submitted = submit(broker, topic.clone(), data.index, records, &terms, &mut writes).await;
             parts.push(Part { index: data.index, producer, submitted });
         }
         topics.push((data.name, parts));
     }
+    let send = OptionFuture::from(writes.as_ref().map(|it| Box::pin(it.send(broker, &session.grants))));
+    let sent = until(broker, terms.deadline, send).await.flatten();
     Ok(Box::pin(async move {
+        let finish = writes
+            .as_ref()
+            .zip(sent)
+            .map(|(it, sent)| Box::pin(it.finish(&session.broker, &session.grants, sent)));
+        let written = until(&session.broker, terms.deadline, OptionFuture::from(finish)).await;
+        let mut written = written.flatten().unwrap_or_default().into_iter();
         let mut responses = Vec::new();
         for (name, parts) in topics {
             let mut answers = Vec::new();
             for part in parts {
-                answers.push(answer(&session, &name, part, terms.deadline).await);
+                answers.push(answer(&session, &name, part, &mut written, terms.deadline).await);
             }
             responses.push(TopicProduceResponse::default().with_name(name).with_partition_responses(answers));
         }
@@ -84,7 +106,8 @@ async fn submit(
     index: i32,
     records: Bytes,
     terms: &Terms,
-) -> Outcome<(i64, oneshot::Receiver<Outcome<i64>>)> {
+    writes: &mut Option<Writes>,
+) -> Outcome<(i64, Submitted)> {
     let (topic, partition) = require_leader(broker, topic?, index).await?;
     let batch = Batch::from_producer(records);
     // A few bytes can take long to unpack, and a request can have thousands of batches.
@@ -92,13 +115,20 @@ async fn submit(
         tokio::task::yield_now().await;
     }
     let batch = batch.inspect_err(|_| broker.env.count("kafka_batch_refused"))?;
+    let head = topic.first_offset(partition);
     if batch.is_transactional() {
-        return Err(Failure::new(Code::InvalidRecord, "this cluster does not serve Kafka's transactions"));
+        let nameless = || Failure::new(Code::InvalidRecord, "a transaction's batch needs a transactional id");
+        writes.as_mut().ok_or_else(nameless)?.add(TxnBatch { topic, partition, batch })?;
+        return Ok((head, Submitted::InTransaction));
     }
     let (submission, answered) =
         Submission::new(batch, terms.deadline, terms.fills_window, terms.room.clone());
     broker.partitions.get(&topic, partition).submit(submission);
-    Ok((topic.first_offset(partition), answered))
+    Ok((head, Submitted::Plain(answered)))
+}
+
+async fn until<T>(broker: &Broker, deadline: Instant, work: impl Future<Output = T>) -> Option<T> {
+    broker.env.timeout(deadline.saturating_duration_since(broker.env.now()), work).await
 }
 
 /// Two listeners that write to one partition do no harm, but each keeps making the other start again.
@@ -123,13 +153,18 @@ async fn answer(
     session: &Session,
     topic: &TopicName,
     part: Part,
+    written: &mut impl Iterator<Item = Outcome<i64>>,
     deadline: Instant,
 ) -> PartitionProduceResponse {
-    let env = &session.broker.env;
     let stored = async {
-        let (head, answered) = part.submitted?;
-        let answer = env.timeout(deadline.saturating_duration_since(env.now()), answered).await;
-        Ok((answer.and_then(Result::ok).unwrap_or_else(|| Err(Failure::in_doubt())), head))
+        let (head, submitted) = part.submitted?;
+        let answer = match submitted {
+            Submitted::Plain(answered) => {
+                until(&session.broker, deadline, answered).await.and_then(Result::ok)
+            }
+            Submitted::InTransaction => written.next(),
+        };
+        Ok((answer.unwrap_or_else(|| Err(Failure::in_doubt())), head))
     };
     let (mut outcome, head) = stored.await.unwrap_or_else(|failure| (Err(failure), -1));
     if let Some(producer) = part.producer {

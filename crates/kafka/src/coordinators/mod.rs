@@ -13,30 +13,35 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Weak};
 
 use anabranch_client::{Client, Stream};
-use anabranch_model::{Checksum, Compaction, Error, Result, StreamMap};
+use anabranch_model::{Checksum, Compaction, Error, Result, Segment, StreamMap};
 use anabranch_platform::{Env, Task};
 use anabranch_records::{COORDINATORS_STREAM, Partition};
 use futures::FutureExt;
 use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::BrokerId;
 use parking_lot::Mutex;
 
 pub use self::shard::{Charge, Shard, Turn};
 #[cfg(test)]
 pub use self::tables::layout;
-pub use self::tables::{Change, Row, Tables};
+pub use self::tables::{Change, Tables};
 use crate::broker::Broker;
 use crate::brokers::{Brokers, Node};
 use crate::cached::Cached;
 use crate::failure::{Failure, Outcome};
 use crate::tuning::{COORDINATOR_SEGMENTS, COORDINATOR_TOMBSTONES_KEPT_FOR, LOAD_PATIENCE};
-use crate::{groups, own_streams};
+use crate::{groups, own_streams, transactions};
 
 /// Stored entries depend on it, so it can never change.
 const SHARDS: u32 = 32;
 
 /// What a coordinator does unasked. It begins once the shard is loaded, and ends with the tenure.
 async fn duties(broker: Arc<Broker>, shard: Arc<Shard>) {
-    tokio::join!(groups::attend(&broker, &shard));
+    tokio::join!(
+        groups::attend(&broker, &shard),
+        groups::hooks::attend(&broker, &shard),
+        transactions::attend(&broker, &shard)
+    );
 }
 
 pub struct Coordinators {
@@ -50,6 +55,14 @@ pub struct Coordinators {
 struct Log {
     stream: Stream,
     map: Arc<StreamMap>,
+}
+
+/// Where a shard was a moment ago.
+pub struct ShardPlace {
+    pub number: Partition,
+    pub stream: Stream,
+    pub segment: Segment,
+    pub leader: BrokerId,
 }
 
 struct Tenure {
@@ -107,8 +120,10 @@ impl Coordinators {
     }
 
     /// For a transaction that commits [changes](Change::to_event) with its records.
-    pub async fn stream(&self) -> Outcome<Stream> {
-        Ok(self.view(false).await?.0.stream.clone())
+    pub async fn place_of(&self, name: &str) -> Outcome<ShardPlace> {
+        let ((log, brokers), number) = (self.view(false).await?, shard_for(name));
+        let (segment, leader) = (*log.map.segment_for(number.hash()), brokers.leader(&log.map, number));
+        Ok(ShardPlace { number, stream: log.stream.clone(), segment, leader })
     }
 
     /// Takes up the shards that have come to this listener, so that their timeouts run although no client asks.

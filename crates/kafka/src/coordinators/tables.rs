@@ -66,6 +66,9 @@ tables! {
     1 groups: String => crate::groups::StoredGroup,
     2 members: (String, String) => crate::groups::StoredMember,
     3 offsets: (String, String, i32) => crate::groups::Committed,
+    10 transactional_ids: String => crate::transactions::StoredId,
+    11 last_commits: String => crate::transactions::LastCommit,
+    12 sent_offsets: (String, String) => crate::groups::hooks::SentOffsets,
 }
 
 pub struct Table<R: Row> {

@@ -1,31 +1,150 @@
 //! Where groups meet transactions.
+//!
+//! Kafka Streams restores a task's state up to its changelog's end, and only then asks where its input goes on. In Kafka
+//! that end includes open transactions, so the restore waits for them. Here it does not. A last owner's commit that came
+//! in between would move the input past records whose effect the state lacks. So no assignment is handed out while a
+//! transaction from before it can still commit:
+//!
+//! | the transaction's consumer | the transaction |
+//! | --- | --- |
+//! | is still a member | is waited for, if it has sent offsets. Otherwise its consumer has committed before giving up a partition. |
+//! | is gone | is doomed, with offsets or without, since a punctuation changes state and sends none |
+//!
+//! A member is tied to its producer by the offsets that it has sent. A thread of Streams may punctuate before it has sent
+//! any, so its transactional id is also worked out from what it joined with.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use anabranch_client::TxnStatus;
+use anabranch_model::TxnId;
+use futures::future::try_join_all;
+use kafka_protocol::ResponseError as Code;
+use serde::{Deserialize, Serialize};
+
 use super::StoredMember;
+use super::subscription::streams_transactional_id;
 use crate::broker::Broker;
-use crate::coordinators::{Shard, Tables};
-use crate::failure::Outcome;
+use crate::coordinators::{Change, Shard, Tables, Turn};
+use crate::failure::{Failure, Outcome};
+use crate::transactions::remote;
+use crate::tuning::{CALL_DEADLINE, MAX_ID_BYTES};
+
+/// Under a group's id and a transactional id: the last transaction in which that has sent the group's offsets.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SentOffsets {
+    pub txn: TxnId,
+    /// The producer's, as its coordinator knows it.
+    pub instance: u64,
+    /// It is empty if the producer named none. Otherwise the row stays for as long as the member does.
+    pub member: String,
+    /// The listener's run, and the number of the connection that the offsets came on.
+    pub connection: (u64, u64),
+    /// It is emptied once the transaction is known to be over.
+    pub pending: BTreeSet<(String, i32)>,
+}
+
+type Sent = ((String, String), SentOffsets);
+
+impl Tables {
+    fn sent_to(&self, group: &str) -> impl Iterator<Item = (&(String, String), &SentOffsets)> {
+        let from_first = self.sent_offsets.range((group.to_owned(), String::new())..);
+        from_first.take_while(move |(key, _)| key.0 == group)
+    }
+}
+
+fn rows(shard: &Shard, group: &str, keep: impl Fn(&SentOffsets) -> bool) -> Vec<Sent> {
+    let tables = shard.tables();
+    tables.sent_to(group).filter(|(_, row)| keep(row)).map(|(key, row)| (key.clone(), row.clone())).collect()
+}
+
+/// The lock of one row, so that a group's producers do not wait for each other's writes.
+pub async fn lock(shard: &Arc<Shard>, (group, id): &(String, String)) -> Turn {
+    shard.lock(&format!("{group}\0{id}")).await
+}
 
 /// Comes before any assignment is stored or handed out, and before the members that are `gone` are forgotten.
 ///
 /// By then they fail [`require_member`](super::require_member), as do those of earlier generations, and the tables have
 /// all that was written under the group's lock. After a failure it is called again.
 pub async fn before_assignment(
-    _broker: &Arc<Broker>,
-    _shard: &Arc<Shard>,
-    _group: &str,
-    _gone: &[StoredMember],
+    broker: &Arc<Broker>,
+    shard: &Arc<Shard>,
+    group: &str,
+    gone: &[StoredMember],
 ) -> Outcome<()> {
+    let threads = Vec::from_iter(gone.iter().filter_map(|member| streams_transactional_id(group, member)));
+    let threads = threads.iter().filter(|id| id.len() <= MAX_ID_BYTES);
+    try_join_all(threads.map(|id| remote::doom(broker, id, None))).await?;
+    let is_gone = |(_, row): &Sent| gone.iter().any(|member| member.id == row.member);
+    let of_members = rows(shard, group, |row| !row.member.is_empty());
+    try_join_all(of_members.iter().map(|sent| settle(broker, shard, sent, is_gone(sent)))).await.map(drop)
+}
+
+async fn settle(broker: &Broker, shard: &Arc<Shard>, sent: &Sent, is_gone: bool) -> Outcome<()> {
+    let ((_, id), row) = sent;
+    if is_gone {
+        remote::doom(broker, id, Some(row.instance)).await?;
+        return replace(shard, sent, None).await;
+    }
+    if !row.pending.is_empty() {
+        // Whether it gives a commit, an abort or an error, the outcome is asked for next.
+        broker.client.wait_until_readable(row.txn).await.ok();
+        if !clear_if_over(broker, shard, sent).await? {
+            return Err(Failure::new(Code::RebalanceInProgress, "a member's transaction is still open"));
+        }
+    }
     Ok(())
 }
 
+/// Afterwards the tables have the offsets of every transaction that had been answered, and those are no longer pending.
+pub async fn catch_up(broker: &Broker, shard: &Arc<Shard>, group: &str) -> Outcome<()> {
+    let pending = rows(shard, group, |row| !row.pending.is_empty());
+    let cleared = try_join_all(pending.iter().map(|sent| clear_if_over(broker, shard, sent)));
+    let unknown =
+        || Failure::new(Code::CoordinatorLoadInProgress, "a transaction's outcome is not known yet");
+    broker.env.timeout(CALL_DEADLINE, cleared).await.ok_or_else(unknown)?.map(drop)
+}
+
+/// So that a group whose producers have stopped can expire.
+pub async fn attend(broker: &Broker, shard: &Arc<Shard>) {
+    loop {
+        broker.env.sleep_roughly(broker.settings.upkeep_interval).await;
+        let groups = BTreeSet::from_iter(shard.tables().sent_offsets.keys().map(|(group, _)| group.clone()));
+        for group in groups {
+            catch_up(broker, shard, &group).await.ok();
+        }
+    }
+}
+
+/// The controller calls it committed only once it is merged everywhere.
+async fn clear_if_over(broker: &Broker, shard: &Arc<Shard>, sent @ (_, row): &Sent) -> Outcome<bool> {
+    let unknown = |error| Failure::new(Code::CoordinatorLoadInProgress, error);
+    let status = broker.client.outcome(row.txn).await.map_err(unknown)?;
+    if !matches!(status, TxnStatus::Committed(_) | TxnStatus::Aborted(_) | TxnStatus::Forgotten) {
+        return Ok(false);
+    }
+    let cleared = (!row.member.is_empty()).then(|| SentOffsets { pending: BTreeSet::new(), ..row.clone() });
+    replace(shard, sent, cleared).await.map(|()| true)
+}
+
+/// Unless another transaction has taken its place. Either write is read back behind all that this one has merged.
+async fn replace(shard: &Arc<Shard>, (key, old): &Sent, new: Option<SentOffsets>) -> Outcome<()> {
+    let turn = lock(shard, key).await;
+    if shard.tables().sent_offsets.get(key).is_none_or(|row| (row.txn, &row.member) != (old.txn, &old.member))
+    {
+        return Ok(());
+    }
+    turn.write(vec![new.map_or(Change::delete::<SentOffsets>(key), |row| Change::put(key, &row))]).await
+}
+
 /// Whether a transaction may yet change this committed offset.
-pub fn is_pending(_tables: &Tables, _group: &str, _topic: &str, _partition: i32) -> bool {
-    false
+pub fn is_pending(tables: &Tables, group: &str, topic: &str, partition: i32) -> bool {
+    let key = (topic.to_owned(), partition);
+    tables.sent_to(group).any(|(_, row)| row.pending.contains(&key))
 }
 
 /// Whether a transaction may yet change any of them. Such a group is not deleted.
-pub fn has_pending(_tables: &Tables, _group: &str) -> bool {
-    false
+pub fn has_pending(tables: &Tables, group: &str) -> bool {
+    tables.sent_to(group).any(|(_, row)| !row.pending.is_empty())
 }

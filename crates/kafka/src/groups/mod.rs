@@ -13,6 +13,7 @@ pub mod hooks;
 mod live;
 mod member;
 mod rows;
+pub mod subscription;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -60,7 +61,6 @@ pub fn inspect<T>(shard: &Shard, name: &str, look: impl FnOnce(&mut Group) -> T)
 }
 
 /// Fails unless the member is in the group, and the group is at this generation.
-#[allow(dead_code, reason = "transactions are about to use it")]
 pub fn require_member(
     shard: &Shard,
     name: &str,

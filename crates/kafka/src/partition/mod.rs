@@ -26,6 +26,7 @@ pub use self::counter::Checkpoint;
 use self::counter::Counter;
 use self::log::Log;
 pub use self::pipeline::Submission;
+pub use self::producers::records_between;
 pub use self::saved::CHECKPOINTS_STREAM;
 #[cfg(test)]
 pub use self::saved::Saved;

@@ -120,6 +120,11 @@ impl History {
     }
 }
 
+/// How many records lie from one sequence number up to another. `None` if that is the earlier.
+pub fn records_between(from: i32, to: i32) -> Option<u32> {
+    Some(steps(from, to)).filter(|steps| *steps < HALF_A_ROUND)
+}
+
 /// From one sequence number forward to another.
 fn steps(from: i32, to: i32) -> u32 {
     (to.wrapping_sub(from) & i32::MAX) as u32

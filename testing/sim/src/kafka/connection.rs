@@ -14,7 +14,7 @@ use kafka_protocol::messages::{
     FetchRequest, ListOffsetsRequest, ProduceRequest, RequestHeader, ResponseHeader, SaslAuthenticateRequest,
     SaslHandshakeRequest, TopicName,
 };
-use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use kafka_protocol::records::{
     Compression, Record, RecordBatchDecoder, RecordBatchEncoder, RecordEncodeOptions, TimestampType,
 };
@@ -32,6 +32,7 @@ pub struct Connection {
     received: i32,
     /// How long it waits for a reply.
     pub timeout: Duration,
+    pub client_id: Option<StrBytes>,
 }
 
 pub struct Fetched {
@@ -58,7 +59,7 @@ impl Connection {
         let timeout = Duration::from_secs(40);
         let socket =
             env.timeout(timeout / 20, env.connect(address)).await.ok_or(io::ErrorKind::TimedOut)??;
-        Ok(Self { env: env.clone(), socket, sent: 0, received: 0, timeout })
+        Ok(Self { env: env.clone(), socket, sent: 0, received: 0, timeout, client_id: None })
     }
 
     /// A request without its length, as the next to be sent.
@@ -67,6 +68,7 @@ impl Connection {
         let mut bytes = BytesMut::new();
         header
             .with_correlation_id(self.sent)
+            .with_client_id(self.client_id.clone())
             .encode(&mut bytes, R::header_version(version))
             .expect("it is valid");
         request.encode(&mut bytes, version).expect("the request suits its version");
@@ -211,9 +213,17 @@ pub fn keyed_batch(
     sequence: Option<Sequence>,
     records: impl IntoIterator<Item = (i64, Option<Bytes>, Option<Bytes>)>,
 ) -> Bytes {
+    encode_batch(sequence, false, records)
+}
+
+pub(super) fn encode_batch(
+    sequence: Option<Sequence>,
+    transactional: bool,
+    records: impl IntoIterator<Item = (i64, Option<Bytes>, Option<Bytes>)>,
+) -> Bytes {
     let (producer_id, producer_epoch, first) = sequence.unwrap_or((-1, -1, -1));
     let record = |(index, (timestamp, key, value))| Record {
-        transactional: false,
+        transactional,
         control: false,
         delete_horizon: false,
         partition_leader_epoch: -1,

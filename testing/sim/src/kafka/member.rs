@@ -31,7 +31,9 @@ pub struct Member {
     pub generation: i32,
     pub session_timeout_ms: i32,
     pub rebalance_timeout_ms: i32,
+    pub protocol: StrBytes,
     pub metadata: Bytes,
+    pub client_id: Option<StrBytes>,
     /// What it shows in a secure cluster.
     pub token: Option<String>,
     /// If it leads, the members that it is to assign partitions to.
@@ -54,7 +56,9 @@ impl Member {
             generation: -1,
             session_timeout_ms: 10_000,
             rebalance_timeout_ms: 20_000,
+            protocol: "range".into(),
             metadata: Bytes::new(),
+            client_id: None,
             token: None,
             followers: Vec::new(),
         }
@@ -111,7 +115,7 @@ impl Member {
 
     pub fn join_request(&self) -> JoinGroupRequest {
         let protocol = JoinGroupRequestProtocol::default()
-            .with_name("range".into())
+            .with_name(self.protocol.clone())
             .with_metadata(self.metadata.clone());
         JoinGroupRequest::default()
             .with_group_id(self.group.clone())
@@ -240,8 +244,9 @@ impl Member {
         answer(found.error_code).map(|()| found.committed_offset)
     }
 
-    async fn connect(&self, address: &Address) -> Option<Connection> {
+    pub(super) async fn connect(&self, address: &Address) -> Option<Connection> {
         let mut connection = self.cluster.connect(address).await.ok()?;
+        connection.client_id = self.client_id.clone();
         if let Some(token) = &self.token {
             connection
                 .authenticate("PLAIN", format!("\0anyone\0{token}"))

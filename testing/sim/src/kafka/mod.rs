@@ -3,6 +3,7 @@
 mod connection;
 mod member;
 mod producer;
+mod transactor;
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ pub use self::connection::{
 };
 pub use self::member::{Answer, Member, answer};
 pub use self::producer::{Cluster, produce};
+pub use self::transactor::{Protocol, Transactor, is_fenced};
 use crate::Credential;
 
 /// Where the listener of the host at this address is.

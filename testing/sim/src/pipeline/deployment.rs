@@ -107,9 +107,14 @@ impl Deployment {
     }
 
     pub fn add_host(&self) {
+        self.add_host_with(self.tuning.kafka_memory_bytes);
+    }
+
+    /// With `None` it has no Kafka listener.
+    pub fn add_host_with(&self, kafka_memory_bytes: Option<usize>) {
         let name = format!("host-{}", self.hosts().len());
         let (node, mut settings) = (identify(&self.cluster, &name), self.tuning.host.clone());
-        let kafka = self.tuning.kafka_memory_bytes.map(|bytes| crate::kafka::settings(&node.address, bytes));
+        let kafka = kafka_memory_bytes.map(|bytes| crate::kafka::settings(&node.address, bytes));
         settings.kafka = kafka.as_ref().map(|it| (it.advertised.clone(), it.inbox.clone()));
         let (file_stores, world) = (self.file_stores.clone(), self.world().clone());
         let (backend, restarts) = (self.backend.clone(), self.cluster.registry.restarts.clone());

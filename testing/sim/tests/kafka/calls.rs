@@ -136,7 +136,7 @@ fn the_cluster_is_described_in_every_version() {
             assert!(response.error_code == 0 && response.producer_id.0 >= 0);
             assert_eq!(
                 error(connection.call(&request, version).await.unwrap().error_code),
-                Some(UnsupportedVersion)
+                Some(InvalidTransactionTimeout)
             );
         }
     });

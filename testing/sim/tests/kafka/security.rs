@@ -4,7 +4,9 @@ use anabranch_client::{Client, Settings};
 use anabranch_kafka::COORDINATORS_STREAM;
 use anabranch_model::{Error, Grant, Principal, Resource, Right, Secret};
 use anabranch_sim::Credential;
-use anabranch_sim::kafka::{Cluster, Connection, Member, answer, fetch_request, topic_name};
+use anabranch_sim::kafka::{
+    Cluster, Connection, Member, Protocol, Transactor, answer, fetch_request, topic_name,
+};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
 use kafka_protocol::ResponseError::*;
@@ -233,5 +235,46 @@ fn neither_strangers_nor_another_client_can_take_every_connection() {
         let (mut large, began) = (site.stranger().await, world.elapsed());
         large.send_frame(100_000, &[0, 18]).await.unwrap();
         assert!(large.receive_frame().await.is_err() && world.elapsed() - began < SECOND);
+    });
+}
+
+#[test]
+fn a_transactional_id_belongs_to_the_first_client_that_uses_it() {
+    World::run(1, |world| async move {
+        let site = secure_site(&world).await;
+        let producer = async |client, right| {
+            let mut producer = Transactor::new(&site.cluster, "till", Protocol::Old);
+            producer.coordinator.token = Some(site.token(client, &[(right, TOPIC)]).await.reveal());
+            producer
+        };
+        assert_eq!(
+            producer("reader", Right::Read).await.init().await,
+            Err(TransactionalIdAuthorizationFailed)
+        );
+        let (mut owner, mut other) =
+            (producer("owner", Right::Write).await, producer("other", Right::Write).await);
+        owner.init().await.unwrap();
+        owner.send(TOPIC, 0, &["own"]).await.unwrap();
+        assert_eq!(owner.add("secrets", 0).await, Err(TopicAuthorizationFailed));
+
+        assert_eq!(other.init().await, Err(TransactionalIdAuthorizationFailed));
+        // Any reader can find these in a batch.
+        other.producer = owner.producer;
+        let batch = [other.batch(TOPIC, 0, &["forged"])];
+        let refusals = [
+            other.send_batches(TOPIC, 0, &batch).await.map(drop),
+            other.add(TOPIC, 0).await,
+            other.abort().await,
+        ];
+        assert_eq!(refusals, [Err(TransactionalIdAuthorizationFailed); 3]);
+        let list = async |it: &mut Transactor| {
+            it.coordinator
+                .ask(&ListTransactionsRequest::default(), 1, |it| it.error_code)
+                .await
+                .transaction_states
+                .len()
+        };
+        assert_eq!((list(&mut owner).await, list(&mut other).await), (1, 0));
+        owner.commit().await.unwrap();
     });
 }

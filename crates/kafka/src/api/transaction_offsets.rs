@@ -1,0 +1,128 @@
+//! TxnOffsetCommit. The offsets go to a shadow of their group's shard, and so appear just when the transaction's records do.
+
+use anabranch_client::Chain;
+use anabranch_model::Right;
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::txn_offset_commit_response::{
+    TxnOffsetCommitResponsePartition, TxnOffsetCommitResponseTopic,
+};
+use kafka_protocol::messages::{TxnOffsetCommitRequest, TxnOffsetCommitResponse};
+
+use super::group_offsets::{NewOffsets, look_up};
+use super::transactions::code_of;
+use super::{Answer, Call};
+use crate::coordinators::Change;
+use crate::failure::{Failure, Outcome, error_fields};
+use crate::groups;
+use crate::groups::hooks::{self, SentOffsets};
+use crate::request::Close;
+use crate::transactions::{Claim, Enlist, OLD_CONNECTION, remote};
+use crate::tuning::{CALL_DEADLINE, MAX_TRANSACTION_PARTITIONS, MEMORY_BYTES_PER_ROW};
+
+/// From this version on, the producer has not told its coordinator of the group.
+const ADDS_GROUP: i16 = 5;
+
+pub async fn commit(
+    call: Call,
+    request: TxnOffsetCommitRequest,
+) -> Result<Answer<TxnOffsetCommitResponse>, Close> {
+    let names = request.topics.iter().map(|topic| topic.name.clone()).collect();
+    let (mut offsets, mut outcomes) = (NewOffsets::new(&call, &request.group_id), Vec::new());
+    for (asked, topic) in request.topics.iter().zip(look_up(&call, names, Some(Right::Read)).await) {
+        for it in &asked.partitions {
+            outcomes.push(offsets.add(
+                &topic,
+                it.partition_index,
+                it.committed_offset,
+                it.committed_metadata.as_deref(),
+            ));
+        }
+    }
+    let late = || Err(Failure::new(Code::CoordinatorLoadInProgress, "the store has not answered in time"));
+    let stored = call.broker.env.timeout(CALL_DEADLINE, Box::pin(store(&call, &request, &offsets))).await;
+    let code = code_of(&stored.unwrap_or_else(late), false)?;
+    let mut outcomes = outcomes.into_iter();
+    let mut answer = |index| {
+        let own = error_fields(&outcomes.next().expect("each partition has one")).0;
+        TxnOffsetCommitResponsePartition::default()
+            .with_partition_index(index)
+            .with_error_code(if code == 0 { own } else { code })
+    };
+    let topics = request.topics.iter().map(|topic| {
+        let partitions = topic.partitions.iter().map(|it| answer(it.partition_index)).collect();
+        TxnOffsetCommitResponseTopic::default().with_name(topic.name.clone()).with_partitions(partitions)
+    });
+    Ok(Answer(TxnOffsetCommitResponse::default().with_topics(topics.collect()), None))
+}
+
+async fn store(call: &Call, request: &TxnOffsetCommitRequest, offsets: &NewOffsets) -> Outcome<()> {
+    let (broker, group) = (&*call.broker, request.group_id.as_str());
+    let (shard, place) = (groups::shard_of(broker, group).await?, broker.coordinators.place_of(group).await?);
+    let enlist = Enlist {
+        claim: Claim::new(&call.caller, request.producer_id.0, request.producer_epoch),
+        may_add: call.version >= ADDS_GROUP,
+        partitions: Vec::new(),
+        shard: Some((place.number.index(), place.segment)),
+    };
+    let enlisted = remote::enlist(broker, &request.transactional_id, enlist).await?;
+
+    let key = (group.to_owned(), request.transactional_id.to_string());
+    let (own_turn, groups_turn) = (hooks::lock(&shard, &key).await, shard.lock(group).await);
+    groups::require_access(&shard, group, &call.caller)?;
+    let (member, generation) = (request.member_id.to_string(), request.generation_id_or_member_epoch);
+    if (!member.is_empty() || generation >= 0)
+        && let Err(failure) =
+            groups::require_member(&shard, group, &member, request.group_instance_id.as_deref(), generation)
+    {
+        drop(groups_turn);
+        return shard.confirm().await.and(Err(failure));
+    }
+    let mut row = SentOffsets {
+        txn: enlisted.txn,
+        instance: enlisted.instance,
+        connection: (broker.run, call.connection),
+        member,
+        pending: offsets.partitions(),
+    };
+    match shard.tables().sent_offsets.get(&key) {
+        // It may be a late copy from an earlier transaction, which would move the offsets back.
+        Some(old)
+            if old.connection.0 == broker.run
+                && old.connection.1 > call.connection
+                && call.version < ADDS_GROUP =>
+        {
+            return Err(Failure::new(OLD_CONNECTION, "the request may be for an earlier transaction"));
+        }
+        Some(old) if old.txn > row.txn => return Err(ending()),
+        Some(old) if old.txn == row.txn => row.pending.extend(old.pending.iter().cloned()),
+        _ => {}
+    }
+    if row.pending.len() > MAX_TRANSACTION_PARTITIONS {
+        return Err(Failure::new(Code::InvalidCommitOffsetSize, "it commits too much in one transaction"));
+    }
+    let is_new = !shard.tables().sent_offsets.contains_key(&key);
+    let changes = offsets.changes(&shard, if is_new { MEMORY_BYTES_PER_ROW } else { 0 })?;
+    if changes.is_empty() {
+        return Ok(());
+    }
+    let first_row = groups::first_row(&shard, group, &call.caller).map(|row| groups_turn.write(vec![row]));
+    let noted = own_turn.write(vec![Change::put(&key, &row)]);
+    drop((first_row, groups_turn, own_turn));
+    noted.await?;
+
+    let (now, link) = (broker.env.wall_clock(), broker.env.random().max(1));
+    let events = changes.iter().map(|change| change.to_event(group, now)).collect::<Result<Vec<_>, _>>()?;
+    let chain = Chain::new(&place.stream, place.number.index() as u16).in_transaction(enlisted.txn);
+    let (segment, mut previous) = (enlisted.shard.expect("it was asked for"), 0);
+    loop {
+        match chain.extend(segment, (previous, link), true, &events).await.map_err(Failure::of_store)? {
+            mark if mark.sequence.0 == link => return Ok(()),
+            mark if mark.sealed => return Err(ending()),
+            mark => previous = mark.sequence.0,
+        }
+    }
+}
+
+fn ending() -> Failure {
+    Failure::new(Code::CoordinatorLoadInProgress, "the transaction is ending")
+}

@@ -1,0 +1,154 @@
+//! What a producer asks of its coordinator: InitProducerId, AddPartitionsToTxn, AddOffsetsToTxn and EndTxn.
+//!
+//! In the newer protocol, that of KIP-890, a producer adds nothing itself, and gets a new epoch with each end.
+
+use std::time::Duration;
+
+use anabranch_model::{Resource, Right};
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::add_partitions_to_txn_response::{
+    AddPartitionsToTxnPartitionResult, AddPartitionsToTxnTopicResult,
+};
+use kafka_protocol::messages::{
+    AddOffsetsToTxnRequest, AddOffsetsToTxnResponse, AddPartitionsToTxnRequest, AddPartitionsToTxnResponse,
+    EndTxnRequest, EndTxnResponse, InitProducerIdRequest, InitProducerIdResponse, ProducerId,
+};
+
+use super::group_offsets::look_up;
+use super::{Answer, Call};
+use crate::failure::{Failure, Outcome, error_fields};
+use crate::request::Close;
+use crate::transactions::{Claim, Enlist, Held, OLD_CONNECTION, ProducerEpoch, Wanted};
+use crate::tuning::LONGEST_TRANSACTION_TIMEOUT;
+
+/// From these versions on, a producer can be told that it is fenced, and not only that its epoch is invalid.
+const INIT_SAYS_FENCED: i16 = 4;
+const SAYS_FENCED: i16 = 2;
+/// From this version of EndTxn on.
+const RAISES_EPOCH: i16 = 5;
+const NO_PRODUCER: ProducerEpoch = ProducerEpoch { id: -1, epoch: -1 };
+
+pub(super) fn code_of<T>(outcome: &Outcome<T>, says_fenced: bool) -> Result<i16, Close> {
+    match outcome.as_ref().map_err(|failure| failure.code) {
+        Err(OLD_CONNECTION) => Err("it is older than its producer's transaction".into()),
+        Err(Code::ProducerFenced) if !says_fenced => Ok(Code::InvalidProducerEpoch.code()),
+        _ => Ok(error_fields(outcome).0),
+    }
+}
+
+/// An idempotent producer's id is random, so nothing is stored until it writes.
+pub async fn init(
+    call: Call,
+    request: InitProducerIdRequest,
+) -> Result<Answer<InitProducerIdResponse>, Close> {
+    let outcome = match &request.transactional_id {
+        None => Ok(ProducerEpoch { id: (call.broker.env.secret() >> 1) as i64, epoch: 0 }),
+        Some(id) => init_transactional(&call, id, &request).await,
+    };
+    let response = InitProducerIdResponse::default()
+        .with_error_code(code_of(&outcome, call.version >= INIT_SAYS_FENCED)?);
+    let ProducerEpoch { id, epoch } = outcome.unwrap_or(NO_PRODUCER);
+    Ok(Answer(response.with_producer_id(ProducerId(id)).with_producer_epoch(epoch), None))
+}
+
+async fn init_transactional(
+    call: &Call,
+    id: &str,
+    request: &InitProducerIdRequest,
+) -> Outcome<ProducerEpoch> {
+    call.caller.require_writer()?;
+    let timeout = Duration::from_millis(request.transaction_timeout_ms.max(0) as u64);
+    let quota = call.caller.quota(Resource::TransactionSeconds).map(Duration::from_secs);
+    if timeout.is_zero() || timeout > LONGEST_TRANSACTION_TIMEOUT || quota.is_some_and(|it| timeout > it) {
+        return Err(Failure::new(Code::InvalidTransactionTimeout, "the timeout is over the limit, or is 0"));
+    }
+    let named = Some(ProducerEpoch { id: request.producer_id.0, epoch: request.producer_epoch });
+    let named = named.filter(|it| it.id >= 0);
+    Held::with(&call.broker, id, |held| Box::pin(held.init(&call.caller, named, timeout))).await
+}
+
+/// It adds all of them or none.
+pub async fn add_partitions(
+    call: Call,
+    request: AddPartitionsToTxnRequest,
+) -> Result<Answer<AddPartitionsToTxnResponse>, Close> {
+    let (asked, mut wanted) = (&request.v3_and_below_topics, Vec::new());
+    let topics = look_up(&call, asked.iter().map(|it| it.name.clone()).collect(), Some(Right::Write)).await;
+    for (asked, topic) in asked.iter().zip(topics) {
+        let find = |index| topic.clone().and_then(|topic| Ok(Wanted::of(&topic, topic.partition(index)?)));
+        wanted.extend(asked.partitions.iter().copied().map(find));
+    }
+    let added = match wanted.iter().cloned().collect() {
+        Ok(partitions) => {
+            let (id, epoch) = (request.v3_and_below_producer_id.0, request.v3_and_below_producer_epoch);
+            let enlist =
+                Enlist { claim: Claim::new(&call.caller, id, epoch), may_add: true, partitions, shard: None };
+            add(&call, &request.v3_and_below_transactional_id, enlist).await
+        }
+        Err(Failure { code: Code::CoordinatorLoadInProgress, .. }) => {
+            Err(Failure::new(Code::CoordinatorLoadInProgress, ""))
+        }
+        Err(_) => Err(Failure::new(Code::OperationNotAttempted, "")),
+    };
+    let (code, mut wanted) = (code_of(&added, call.version >= SAYS_FENCED)?, wanted.into_iter());
+    let mut answer = |&index: &i32| {
+        let code = wanted.next().expect("each has one").map_or_else(|failure| failure.code.code(), |_| code);
+        AddPartitionsToTxnPartitionResult::default()
+            .with_partition_index(index)
+            .with_partition_error_code(code)
+    };
+    let topics = asked.iter().map(|topic| {
+        let partitions = topic.partitions.iter().map(&mut answer).collect();
+        AddPartitionsToTxnTopicResult::default()
+            .with_name(topic.name.clone())
+            .with_results_by_partition(partitions)
+    });
+    Ok(Answer(
+        AddPartitionsToTxnResponse::default().with_results_by_topic_v3_and_below(topics.collect()),
+        None,
+    ))
+}
+
+/// The group's own coordinator checks who may use it, when the offsets come.
+pub async fn add_offsets(
+    call: Call,
+    request: AddOffsetsToTxnRequest,
+) -> Result<Answer<AddOffsetsToTxnResponse>, Close> {
+    let added = async {
+        let place = call.broker.coordinators.place_of(&request.group_id).await?;
+        let claim = Claim::new(&call.caller, request.producer_id.0, request.producer_epoch);
+        let shard = Some((place.number.index(), place.segment));
+        add(&call, &request.transactional_id, Enlist { claim, may_add: true, partitions: Vec::new(), shard })
+            .await
+    };
+    let code = code_of(&added.await, call.version >= SAYS_FENCED)?;
+    Ok(Answer(AddOffsetsToTxnResponse::default().with_error_code(code), None))
+}
+
+async fn add(call: &Call, id: &str, request: Enlist) -> Outcome<()> {
+    let request = &request;
+    let added = Held::with(&call.broker, id, |held| {
+        Box::pin(async move {
+            held.admit_connection(&request.claim, call.connection, false)?;
+            held.enlist(request).await
+        })
+    });
+    added.await.map(drop)
+}
+
+pub async fn end(call: Call, request: EndTxnRequest) -> Result<Answer<EndTxnResponse>, Close> {
+    let claim = Claim::new(&call.caller, request.producer_id.0, request.producer_epoch);
+    let raises_epoch = call.version >= RAISES_EPOCH;
+    let outcome = Held::with(&call.broker, &request.transactional_id, |held| {
+        Box::pin(async move {
+            if !raises_epoch {
+                held.admit_connection(&claim, call.connection, true)?;
+            }
+            held.end(&claim, request.committed, raises_epoch).await
+        })
+    });
+    let outcome = outcome.await;
+    let response = EndTxnResponse::default().with_error_code(code_of(&outcome, call.version >= SAYS_FENCED)?);
+    let ProducerEpoch { id, epoch } = outcome.ok().filter(|_| raises_epoch).unwrap_or(NO_PRODUCER);
+    Ok(Answer(response.with_producer_id(ProducerId(id)).with_producer_epoch(epoch), None))
+}

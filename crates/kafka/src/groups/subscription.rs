@@ -1,0 +1,27 @@
+//! What a consumer says of itself when it joins. The rebalance protocol passes it on unread.
+
+use bytes::{Buf, Bytes};
+
+use super::StoredMember;
+
+/// Gives the topics that it reads, and leaves `metadata` at what follows them. This much is the same in every version.
+pub fn take_topics(metadata: &mut Bytes) -> Option<Vec<Bytes>> {
+    metadata.try_get_i16().ok()?;
+    let count = metadata.try_get_i32().ok()?;
+    let take_topic = |_| {
+        let length = usize::from(metadata.try_get_u16().ok()?);
+        (length <= metadata.len()).then(|| metadata.split_to(length))
+    };
+    (0..count).map(take_topic).collect()
+}
+
+/// The transactional id that goes with a thread of Kafka Streams. It is made of the group, the process and the thread.
+pub fn streams_transactional_id(group: &str, member: &StoredMember) -> Option<String> {
+    let (_, thread) = member.client_id.strip_suffix("-consumer")?.rsplit_once("-StreamThread-")?;
+    let mut rest = member.metadata("stream")?.clone();
+    take_topics(&mut rest)?;
+    // The length of its own data, the version of that, and the latest version that it knows.
+    let process = format!("{:032x}", rest.get(3 * size_of::<i32>()..)?.try_get_u128().ok()?);
+    let process = [0..8, 8..12, 12..16, 16..20, 20..32].map(|part| &process[part]).join("-");
+    Some(format!("{group}-{process}-{}", thread.parse::<u32>().ok()?))
+}

@@ -1,0 +1,430 @@
+//! Begins, widens and ends one transactional id's transactions.
+//!
+//! A request may be given up between any two steps. Each leaves the log so that the next holder of the id can go on, here or
+//! at another listener. A client acts for good on a refusal, so one is given only by a coordinator that has confirmed that
+//! it still is one. Any trouble with the store is told as something to retry.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anabranch_client::{Chain, ChainedTransaction, Closed};
+use anabranch_model::{ClientName, Error, Resource, Segment, TxnId};
+use futures::future::BoxFuture;
+use kafka_protocol::ResponseError as Code;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::rows::*;
+use crate::access::Caller;
+use crate::broker::Broker;
+use crate::coordinators::{Change, Shard, Turn};
+use crate::failure::{Failure, Outcome};
+use crate::tuning::*;
+
+/// A request with this outcome gets no reply, and its connection is closed. See [`Held::admit_connection`].
+pub const OLD_CONNECTION: Code = Code::NetworkException;
+/// The chain of a transaction's [`LastCommit`]. A group's offsets have their shard's.
+const OWN_CHAIN: u16 = 4095;
+
+/// Who a request says that it is from, and who it is from.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Claim {
+    pub producer: ProducerEpoch,
+    client: Option<ClientName>,
+    is_admin: bool,
+}
+
+impl Claim {
+    pub fn new(caller: &Caller, id: i64, epoch: i16) -> Self {
+        let (client, is_admin) = (caller.name(), caller.is_cluster_admin());
+        Self { producer: ProducerEpoch { id, epoch }, client, is_admin }
+    }
+}
+
+/// Asks where to write. Each part comes with the segment that it gets if it is new to the transaction.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Enlist {
+    pub claim: Claim,
+    /// If not, the transaction must have begun, and have them all.
+    pub may_add: bool,
+    pub partitions: Vec<Wanted>,
+    pub shard: Option<(u32, Segment)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Wanted {
+    pub topic: String,
+    pub partition: PartitionId,
+    pub segment: Segment,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Enlisted {
+    pub txn: TxnId,
+    pub instance: u64,
+    /// Each with the sequence number of its first record in the transaction.
+    pub partitions: Vec<(Segment, i32)>,
+    pub shard: Option<Segment>,
+}
+
+/// What becomes of a producer's epoch when its transaction ends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Epoch {
+    Stays,
+    Rises,
+    /// It rises without the producer being told.
+    IsFenced,
+}
+
+/// The newest connection on which each id has begun or widened a transaction, in this tenure.
+#[derive(Default)]
+pub(super) struct Connections(pub Mutex<BTreeMap<String, u64>>);
+
+/// A transactional id, locked. Its last transaction is open or over.
+pub struct Held<'a> {
+    broker: &'a Broker,
+    shard: Arc<Shard>,
+    turn: Turn,
+    id: String,
+    row: Option<StoredId>,
+    is_confirmed: bool,
+}
+
+impl<'a> Held<'a> {
+    /// Does `work`, if this listener coordinates the id. The outcome is vouched for.
+    pub async fn with<T>(
+        broker: &'a Broker,
+        id: &str,
+        work: impl for<'h> FnOnce(&'h mut Self) -> BoxFuture<'h, Outcome<T>>,
+    ) -> Outcome<T> {
+        if id.is_empty() || id.len() > MAX_ID_BYTES {
+            let why = format!("a transactional id has 1 to {MAX_ID_BYTES} bytes");
+            return Err(Failure::new(Code::InvalidRequest, why));
+        }
+        let all = async {
+            let shard = broker.coordinators.shard_of(id).await?;
+            let mut held = Self::take(broker, shard, id).await?;
+            let outcome = work(&mut held).await;
+            if !held.is_confirmed {
+                held.shard.confirm().await?;
+            }
+            outcome
+        };
+        let late = || Err(Failure::new(Code::CoordinatorNotAvailable, "the store has not answered in time"));
+        broker.env.timeout(CALL_DEADLINE, Box::pin(all)).await.unwrap_or_else(late)
+    }
+
+    pub(super) async fn take(broker: &'a Broker, shard: Arc<Shard>, id: &str) -> Outcome<Self> {
+        let turn = shard.lock(id).await;
+        let row = shard.tables().transactional_ids.get(id).cloned();
+        let mut held = Self { broker, shard, turn, id: id.to_owned(), row, is_confirmed: false };
+        if let Some(row) = held.row.clone().filter(StoredId::is_ending) {
+            broker.env.count("kafka_transaction_resumed");
+            held.settle(row, None).await?;
+        }
+        Ok(held)
+    }
+
+    /// InitProducerId. A producer that names its epoch wants to go on after an error, and any other takes the id over.
+    pub async fn init(
+        &mut self,
+        caller: &Caller,
+        named: Option<ProducerEpoch>,
+        timeout: Duration,
+    ) -> Outcome<ProducerEpoch> {
+        let Some(row) = &self.row else { return self.register(caller, timeout).await };
+        caller
+            .require_owner(&row.owner)
+            .map_err(|it| it.with_code(Code::TransactionalIdAuthorizationFailed))?;
+        match named {
+            Some(named) if row.is_just_behind(named) => return Ok(row.producer),
+            Some(named) if named != row.producer => return Err(fenced()),
+            _ => {}
+        }
+        let mut row = row.clone();
+        (row.owner, row.timeout) = (row.owner.or(caller.name()), timeout);
+        row.raise_epoch(self.spare_id());
+        if named.is_none() {
+            (row.instance, row.previous) = (self.broker.env.random(), None);
+        }
+        let producer = row.producer;
+        match row.open() {
+            Some(_) => self.end_open(row, false, Epoch::IsFenced).await?,
+            None => self.save(row).await?,
+        }
+        Ok(producer)
+    }
+
+    /// Its epoch is 0, from which Flink knows that it has no earlier transaction to abort.
+    async fn register(&mut self, caller: &Caller, timeout: Duration) -> Outcome<ProducerEpoch> {
+        let (owner, producer) = (caller.name(), ProducerEpoch { id: self.spare_id(), epoch: 0 });
+        let held = || self.shard.tables().transactional_ids.values().filter(|it| it.owner == owner).count();
+        caller.require_quota(Resource::NamedWriters, || held() + 1)?;
+        self.shard.require_room(2 * (MEMORY_BYTES_PER_ROW + self.id.len()))?;
+        let instance = self.broker.env.random();
+        self.save(StoredId { owner, instance, producer, timeout, ..StoredId::default() }).await?;
+        Ok(producer)
+    }
+
+    /// A producer whose epoch stays has nothing in its requests to tell one transaction from the next. But it sends a request
+    /// again only on a new connection. So one on a connection that is older than the transaction may be a late copy.
+    ///
+    /// A new coordinator cannot tell how old the transaction is, and takes its end only on a connection that is yet to come.
+    pub fn admit_connection(&self, claim: &Claim, connection: u64, ends: bool) -> Outcome<()> {
+        let Some(row) = self.row_for(claim).ok().filter(|row| row.producer == claim.producer) else {
+            return Ok(());
+        };
+        let (connections, is_unknown) = (self.shard.volatile::<Connections>(), ends && row.open().is_some());
+        let mut connections = connections.0.lock();
+        let first = || if is_unknown { self.broker.connections.load(Relaxed) } else { connection };
+        let newest = connections.entry(self.id.clone()).or_insert_with(first);
+        if connection < *newest {
+            self.broker.env.count("kafka_old_connection_closed");
+            return Err(Failure::new(OLD_CONNECTION, "the request may be for an earlier transaction"));
+        }
+        *newest = connection;
+        Ok(())
+    }
+
+    pub async fn enlist(&mut self, request: &Enlist) -> Outcome<Enlisted> {
+        let row = self.row_for(&request.claim)?;
+        row.require_current(request.claim.producer)?;
+        if let Some(enlisted) = Self::find(row, request) {
+            // From an old view it names a shadow that is closed, or a producer that cannot commit.
+            self.is_confirmed |= !request.may_add;
+            return Ok(enlisted);
+        }
+        if !request.may_add {
+            return Err(not_begun());
+        }
+        let mut row = row.clone();
+        self.shard.require_room(request.partitions.len() * MEMORY_BYTES_PER_TRANSACTION_PARTITION)?;
+        let mut txn = match row.open() {
+            Some(txn) => txn.clone(),
+            None => self.begin(&row).await?,
+        };
+        for Wanted { topic, partition: (id, index), segment } in &request.partitions {
+            let (_, segments) = txn.topics.entry(*id).or_insert_with(|| (topic.clone(), BTreeMap::new()));
+            segments.entry(*index).or_insert(*segment);
+        }
+        if let Some((number, segment)) = request.shard {
+            txn.shards.entry(number).or_insert(segment);
+        }
+        let new = txn.partitions().filter(|(partition, _)| !row.sequences.contains_key(partition));
+        if row.sequences.len() + new.count() > MAX_TRANSACTION_PARTITIONS {
+            let why =
+                format!("a producer writes to at most {MAX_TRANSACTION_PARTITIONS} partitions in one epoch");
+            return Err(Failure::new(Code::PolicyViolation, why));
+        }
+        row.last = Some(txn);
+        let enlisted = Self::find(&row, request).expect("all have been added");
+        self.save(row).await.map(|()| enlisted)
+    }
+
+    fn find(row: &StoredId, request: &Enlist) -> Option<Enlisted> {
+        let txn = row.open()?;
+        let place = |it: &Wanted| {
+            Some((txn.segment_of(it.partition)?, row.sequences.get(&it.partition).copied().unwrap_or(0)))
+        };
+        let shard = match request.shard {
+            Some((number, _)) => Some(*txn.shards.get(&number)?),
+            None => None,
+        };
+        let partitions = request.partitions.iter().map(place).collect::<Option<_>>()?;
+        Some(Enlisted { txn: txn.id, instance: row.instance, partitions, shard })
+    }
+
+    async fn begin(&self, row: &StoredId) -> Outcome<StoredTxn> {
+        let Broker { env, client, coordinators, .. } = self.broker;
+        let own_segment = coordinators.place_of(&self.id).await?.segment;
+        let begun = ChainedTransaction::begin(client, row.timeout + STORES_TIMEOUT_SLACK).await;
+        Ok(StoredTxn {
+            id: begun.map_err(Failure::of_store)?.id,
+            producer: row.producer,
+            began_at: env.wall_clock(),
+            stage: Stage::Open,
+            successor: None,
+            topics: BTreeMap::new(),
+            shards: BTreeMap::new(),
+            own_segment,
+        })
+    }
+
+    /// EndTxn. After a commit, every reader can have all of its records. Gives the epoch in which the producer goes on.
+    pub async fn end(&mut self, claim: &Claim, commits: bool, raises_epoch: bool) -> Outcome<ProducerEpoch> {
+        loop {
+            let mut row = self.row_for(claim)?.clone();
+            match row.judge_end(claim.producer, commits, raises_epoch)? {
+                Ending::Done(producer) => return Ok(producer),
+                Ending::NextEpoch => {
+                    row.raise_epoch(self.spare_id());
+                    let producer = row.producer;
+                    return self.save(row).await.map(|()| producer);
+                }
+                Ending::Now if commits && row.stage() == Some(Stage::Doomed) => self.fence().await?,
+                Ending::Now => {
+                    self.end_open(row, commits, if raises_epoch { Epoch::Rises } else { Epoch::Stays })
+                        .await?
+                }
+            }
+        }
+    }
+
+    /// Once it returns, that instance commits nothing more that it has begun, and all that it has committed can be read.
+    /// `None` means whichever has the id.
+    pub async fn doom(&mut self, instance: Option<u64>) -> Outcome<()> {
+        let Some(mut row) = self.row.clone().filter(|row| instance.is_none_or(|it| it == row.instance))
+        else {
+            return Ok(());
+        };
+        let Some(txn) = row.last.as_mut().filter(|txn| txn.stage == Stage::Open) else { return Ok(()) };
+        txn.stage = Stage::Doomed;
+        self.broker.env.count("kafka_transaction_doomed");
+        self.save(row).await
+    }
+
+    /// Aborts its transaction if that has timed out, or forgets it if it has long been idle.
+    pub(super) async fn expire(&mut self) -> Outcome<()> {
+        let (Some(row), now) = (&self.row, self.broker.env.wall_clock()) else { return Ok(()) };
+        if row.has_timed_out(now) {
+            self.broker.env.count("kafka_transaction_timed_out");
+            self.fence().await?;
+        } else if row.changed_at + TRANSACTIONAL_IDS_KEPT_FOR <= now {
+            self.shard.volatile::<Connections>().0.lock().remove(&self.id);
+            let rows = vec![Change::delete::<StoredId>(&self.id), Change::delete::<LastCommit>(&self.id)];
+            self.turn.write(rows).await?;
+        }
+        Ok(())
+    }
+
+    async fn fence(&mut self) -> Outcome<()> {
+        let mut row = self.row.clone().expect("it has an open transaction");
+        row.raise_epoch(self.spare_id());
+        self.end_open(row, false, Epoch::IsFenced).await
+    }
+
+    /// Its shadows are closed first, so that no later batch is acknowledged into them. A fenced `row` has its new epoch.
+    async fn end_open(&mut self, mut row: StoredId, commits: bool, epoch: Epoch) -> Outcome<()> {
+        let mut txn = row.last.take().expect("it has an open transaction");
+        let closed = match epoch {
+            // The producer can commit nothing, so this only tells it sooner.
+            Epoch::IsFenced => {
+                self.broker.env.timeout(FENCE_PATIENCE, self.close(&txn, false)).await.and(None)
+            }
+            _ => Some(self.close(&txn, commits).await?).filter(|closed| is_whole(closed, &txn, commits)),
+        };
+        match (&closed, epoch) {
+            (Some(closed), Epoch::Stays) => note_sequences(&mut row, &txn, closed),
+            (_, Epoch::IsFenced) => {}
+            _ => row.raise_epoch(self.spare_id()),
+        }
+        txn.successor = closed.is_some().then_some(row.producer);
+        txn.stage = if commits && closed.is_some() { Stage::Committing } else { Stage::Aborting };
+        row.last = Some(txn);
+        self.save(row.clone()).await?;
+        self.settle(row, closed).await
+    }
+
+    async fn close(&self, txn: &StoredTxn, commits: bool) -> Outcome<Closed> {
+        let (store, mut others) = (ChainedTransaction::resume(&self.broker.client, txn.id), txn.segments());
+        others.retain(|segment| !commits || *segment != txn.own_segment);
+        let close_own = async {
+            if !commits {
+                return Ok(Closed::default());
+            }
+            let stream = self.broker.coordinators.place_of(&self.id).await?.stream;
+            let change = Change::put(&self.id, &LastCommit(txn.id));
+            let event = change.to_event(&self.id, self.broker.env.wall_clock()).map_err(Failure::of_store)?;
+            let chain = Chain::new(&stream, OWN_CHAIN).in_transaction(txn.id);
+            chain.extend(txn.own_segment, (0, 1), true, &[event]).await.map_err(Failure::of_store)?;
+            store.close([txn.own_segment]).await.map_err(Failure::of_store)
+        };
+        let (closed, own) = tokio::join!(store.close(others), close_own);
+        let mut closed = closed.map_err(Failure::of_store)?;
+        closed.extend(own?);
+        Ok(closed)
+    }
+
+    /// Has the store carry out what the log says. A commit is answered once it is merged, since topics are open to writers.
+    async fn settle(&mut self, mut row: StoredId, closed: Option<Closed>) -> Outcome<()> {
+        let mut txn = row.last.clone().expect("it has a transaction that is ending");
+        let (client, commits) = (&self.broker.client, txn.stage == Stage::Committing);
+        let closed = match closed {
+            None if commits => Some(self.close(&txn, true).await?),
+            closed => closed,
+        };
+        let outcome = match closed.filter(|closed| commits && is_whole(closed, &txn, true)) {
+            Some(closed) => ChainedTransaction::resume(client, txn.id).commit(&closed).await.map(|_| true),
+            None => match client.abort(txn.id).await {
+                Err(Error::Closed(_)) => client.wait_until_readable(txn.id).await.map(|_| true),
+                aborted => aborted.map(|()| false),
+            },
+        };
+        let has_committed = match outcome {
+            Ok(has_committed) => has_committed,
+            Err(Error::Aborted { .. }) => false,
+            Err(Error::Forgotten(_)) => {
+                // A write is read back, and so is all that was merged before it.
+                self.save(row.clone()).await?;
+                self.shard.tables().last_commits.get(&self.id) == Some(&LastCommit(txn.id))
+            }
+            Err(error) => return Err(Failure::of_store(error)),
+        };
+        if commits && !has_committed {
+            txn.successor = None;
+            if row.producer == txn.producer {
+                row.raise_epoch(self.spare_id());
+            }
+        }
+        txn.stage = if has_committed { Stage::Committed } else { Stage::Aborted };
+        self.broker.env.count(if has_committed {
+            "kafka_transaction_committed"
+        } else {
+            "kafka_transaction_aborted"
+        });
+        (txn.topics, txn.shards) = Default::default();
+        row.last = Some(txn);
+        // Any coordinator would find the same, so the answer does not wait for this.
+        drop(self.turn.write(vec![Change::put(&self.id, &row)]));
+        self.row = Some(row);
+        Ok(())
+    }
+
+    async fn save(&mut self, row: StoredId) -> Outcome<()> {
+        let row = StoredId { changed_at: self.broker.env.wall_clock(), ..row };
+        self.turn.write(vec![Change::put(&self.id, &row)]).await?;
+        (self.row, self.is_confirmed) = (Some(row), true);
+        Ok(())
+    }
+
+    fn row_for(&self, Claim { client, is_admin, .. }: &Claim) -> Outcome<&StoredId> {
+        let row = self.row.as_ref().ok_or_else(unknown_producer)?;
+        let denied = || Failure::new(Code::TransactionalIdAuthorizationFailed, "it is another client's id");
+        (*is_admin || row.owner.is_none() || row.owner == *client).then_some(row).ok_or_else(denied)
+    }
+
+    fn spare_id(&self) -> i64 {
+        (self.broker.env.secret() >> 1) as i64
+    }
+}
+
+/// Whether no shadow has gone, with the store's transaction or with its topic, and a commit has its [`LastCommit`].
+fn is_whole(closed: &Closed, txn: &StoredTxn, commits: bool) -> bool {
+    closed.shadows.values().all(Option::is_some)
+        && (!commits || link(closed, txn.own_segment, OWN_CHAIN) == 1)
+}
+
+fn link(closed: &Closed, segment: Segment, chain: u16) -> u64 {
+    let links = closed.shadows.get(&segment.id).and_then(Option::as_ref).map_or(&[][..], |it| &it.links);
+    links.binary_search_by_key(&chain, |(chain, _)| *chain).map_or(0, |at| links[at].1)
+}
+
+/// Without them, a late copy of one of this transaction's batches could be stored as the first of the next.
+fn note_sequences(row: &mut StoredId, txn: &StoredTxn, closed: &Closed) {
+    for (partition @ (_, index), segment) in txn.partitions() {
+        let next = row.sequences.entry(partition).or_default();
+        *next = next.wrapping_add(link(closed, segment, index as u16) as i32) & i32::MAX;
+    }
+}

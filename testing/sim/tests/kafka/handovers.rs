@@ -1,0 +1,161 @@
+//! A partition passes to another member while its last owner has a transaction open.
+//!
+//! The members behave as Kafka Streams does: a new owner restores its state up to the changelog's end, and only then asks
+//! where its input goes on. Here the state is the number of inputs that have been handled.
+
+use anabranch_sim::kafka::{Member, Protocol, Transactor};
+use kafka_protocol::ResponseError::*;
+
+use super::site::{Site, TOPIC};
+use super::transactions::{in_both_protocols, started, values};
+use crate::rig::SECOND;
+
+const INPUT: i32 = 0;
+const CHANGELOG: i32 = 1;
+
+/// It has committed one input.
+async fn first_owner(
+    site: &Site,
+    protocol: Protocol,
+    instance: Option<&'static str>,
+) -> (Member, Transactor) {
+    let (mut member, mut producer) =
+        (Member::new(&site.cluster, "app"), started(site, "app-1", protocol).await);
+    member.instance = instance.map(Into::into);
+    assert_eq!(member.rebalance(1).await, Ok(vec![0]));
+    handle(&mut member, &mut producer, 1).await;
+    producer.commit().await.unwrap();
+    (member, producer)
+}
+
+async fn handle(member: &mut Member, producer: &mut Transactor, inputs: i64) {
+    producer.send(TOPIC, CHANGELOG, &[inputs.to_string()]).await.unwrap();
+    producer.send_offsets(member, TOPIC, &[(INPUT, inputs)]).await.unwrap();
+}
+
+async fn restored(site: &Site) -> i64 {
+    values(site, CHANGELOG).await.last().unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_lost_members_commit_cannot_come_between_its_successors_restore_and_its_first_input() {
+    in_both_protocols(async |site, protocol| {
+        let (mut member, mut producer) = first_owner(site, protocol, None).await;
+        handle(&mut member, &mut producer, 2).await;
+
+        let mut successor = Member::new(&site.cluster, "app");
+        assert_eq!(successor.rebalance(1).await, Ok(vec![0]));
+        let state = restored(site).await;
+        let outcome = producer.commit().await;
+        assert_eq!(successor.committed(TOPIC, INPUT).await, Ok(state));
+        assert_eq!((state, outcome), (1, Err(ProducerFenced)));
+    });
+}
+
+#[test]
+fn a_replaced_members_punctuation_cannot_commit_behind_its_successors_restore() {
+    in_both_protocols(async |site, protocol| {
+        let (_member, mut producer) = first_owner(site, protocol, Some("pod")).await;
+        producer.send(TOPIC, CHANGELOG, &["100"]).await.unwrap();
+
+        let mut successor = Member::new(&site.cluster, "app");
+        successor.instance = Some("pod".into());
+        assert_eq!(successor.rebalance(1).await, Ok(vec![0]));
+        let state = restored(site).await;
+        assert_eq!(producer.commit().await, Err(ProducerFenced));
+        assert_eq!(restored(site).await, state);
+    });
+}
+
+#[test]
+fn no_assignment_is_handed_out_while_a_member_has_a_commit_on_its_way() {
+    in_both_protocols(async |site, protocol| {
+        let (mut member, mut producer) = first_owner(site, protocol, None).await;
+        handle(&mut member, &mut producer, 2).await;
+
+        let mut successor = Member::new(&site.cluster, "app");
+        let take_over = async {
+            successor.rebalance(2).await.unwrap();
+            restored(site).await
+        };
+        let rejoin = async {
+            member.keep_beating().await;
+            member.rebalance(2).await.unwrap();
+        };
+        let commit = async {
+            site.rig.world.sleep(15 * SECOND).await;
+            producer.commit().await.unwrap();
+        };
+        let (state, ..) = tokio::join!(take_over, rejoin, commit);
+        assert_eq!((state, successor.committed(TOPIC, INPUT).await), (2, Ok(2)));
+    });
+}
+
+#[test]
+fn a_member_that_was_dropped_can_abort_and_go_on_with_the_same_producer() {
+    in_both_protocols(async |site, protocol| {
+        let (mut member, mut producer) = first_owner(site, protocol, None).await;
+        producer.send(TOPIC, CHANGELOG, &["100"]).await.unwrap();
+        site.rig.world.sleep(15 * SECOND).await;
+        producer.send(TOPIC, CHANGELOG, &["200"]).await.unwrap();
+        assert_eq!(producer.send_offsets(&mut member, TOPIC, &[(INPUT, 200)]).await, Err(UnknownMemberId));
+        producer.abort().await.unwrap();
+        member.rebalance(1).await.unwrap();
+        handle(&mut member, &mut producer, 2).await;
+        producer.commit().await.unwrap();
+        assert_eq!(values(site, CHANGELOG).await, ["1", "2"]);
+    });
+}
+
+#[test]
+fn offsets_are_unstable_until_their_transaction_ends_and_move_only_if_it_commits() {
+    in_both_protocols(async |site, protocol| {
+        let (mut member, mut producer) = first_owner(site, protocol, None).await;
+        let mut admin = Member::new(&site.cluster, "app");
+        for (inputs, commits, expected) in [(2, false, 1), (3, true, 3)] {
+            handle(&mut member, &mut producer, inputs).await;
+            producer.send_offsets(&mut member, TOPIC, &[(2, inputs)]).await.unwrap();
+            for partition in [INPUT, 2] {
+                assert_eq!(admin.committed(TOPIC, partition).await, Err(UnstableOffsetCommit));
+            }
+            assert_eq!(admin.committed(TOPIC, 3).await, Ok(-1));
+            producer.end(commits).await.unwrap();
+            assert_eq!(admin.committed(TOPIC, INPUT).await, Ok(expected));
+        }
+        assert_eq!(admin.committed(TOPIC, 2).await, Ok(3));
+    });
+}
+
+#[test]
+fn a_lost_thread_of_streams_cannot_commit_a_punctuation_though_it_has_never_sent_offsets() {
+    in_both_protocols(async |site, protocol| {
+        let mut thread = Member::new(&site.cluster, "app");
+        let process = 0x0123_4567_89ab_cdef_0123_4567_89ab_cdef_u128.to_be_bytes();
+        let subscription = [&b"\0\x03\0\0\0\x01\0\x02in"[..], b"\0\0\0\x18\0\0\0\x0b\0\0\0\x0b", &process];
+        (thread.protocol, thread.metadata) = ("stream".into(), subscription.concat().into());
+        thread.client_id = Some("any-name-StreamThread-2-consumer".into());
+        thread.rebalance(1).await.unwrap();
+        let mut producer = started(site, "app-01234567-89ab-cdef-0123-456789abcdef-2", protocol).await;
+        producer.send(TOPIC, CHANGELOG, &["100"]).await.unwrap();
+
+        let mut successor = Member::new(&site.cluster, "app");
+        successor.protocol = "stream".into();
+        assert_eq!(successor.rebalance(1).await, Ok(vec![0]));
+        assert_eq!(producer.commit().await, Err(ProducerFenced));
+    });
+}
+
+#[test]
+fn a_late_copy_of_a_transactions_offsets_does_not_move_the_next_ones_back() {
+    in_both_protocols(async |site, protocol| {
+        let mut old = site.connect(&Member::new(&site.cluster, "app").coordinator().await).await;
+        let (mut member, mut producer) = first_owner(site, protocol, None).await;
+        handle(&mut member, &mut producer, 2).await;
+        let late = producer.offsets_request(&member, TOPIC, &[(INPUT, 2)]);
+        producer.commit().await.unwrap();
+        handle(&mut member, &mut producer, 3).await;
+        old.call(&late, protocol.end_version()).await.ok();
+        producer.commit().await.unwrap();
+        assert_eq!(member.committed(TOPIC, INPUT).await, Ok(3));
+    });
+}
