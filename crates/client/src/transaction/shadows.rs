@@ -175,6 +175,24 @@ impl Shadows {
         self.fill_window(now);
     }
 
+    /// As [`Shadows::push`], if that would make nothing due, and there is room. Tells whether the event was taken.
+    pub fn try_gather(&mut self, event: &Event) -> bool {
+        let bytes = event.encoded();
+        let is_calm = self.gathering_until.is_some()
+            && self.queued.is_empty()
+            && self.gathered_bytes + bytes.len() <= MAX_GATHERED_BYTES
+            && self.has_room();
+        let lane = self.lanes.get_mut(&self.map.segment_for(event.key_hash()).id);
+        let Some(lane) = lane.filter(|it| is_calm && it.gathered.len() + bytes.len() <= MAX_APPEND_BYTES)
+        else {
+            return false;
+        };
+        lane.gather(bytes, MAX_GATHERED_BYTES / self.map.segments.len());
+        self.gathered_bytes += bytes.len();
+        self.unacknowledged_bytes += bytes.len();
+        true
+    }
+
     /// Sends all that has been gathered, ahead of a flush at `end`.
     pub fn store_by(&mut self, now: Instant, end: Instant) {
         self.early_flush_at = Some(end);
