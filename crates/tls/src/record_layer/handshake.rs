@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use anabranch_platform::Socket;
+use futures::FutureExt;
 use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
 use rustls::pki_types::ServerName;
 use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
@@ -51,6 +52,8 @@ pub async fn accept(socket: Socket, config: Arc<ServerConfig>) -> io::Result<Acc
         return Ok(Accepted::Plain(Socket::new(io::Cursor::new([first]).chain(reader), writer)));
     }
     handshake.incoming.push(first);
+    handshake.show_next_record().await?;
+    handshake.require_caller()?;
     let mut connection = UnbufferedServerConnection::new(config).map_err(invalid)?;
     handshake.run(&mut connection).await?;
     let is_certified = connection.peer_certificates().is_some();
@@ -151,8 +154,17 @@ impl Handshake {
             }
             self.incoming.reserve_exact(READ_BYTES);
             if self.socket.reader.read_buf(&mut self.incoming).await? == 0 {
-                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "closed during the TLS handshake"));
+                return Err(closed());
             }
+        }
+    }
+
+    /// In a crowd, a caller may have given up before its turn. A server that answered all those would serve no one else.
+    fn require_caller(&mut self) -> io::Result<()> {
+        self.incoming.reserve_exact(1);
+        match self.socket.reader.read_buf(&mut self.incoming).now_or_never().transpose()? {
+            Some(0) => Err(closed()),
+            _ => Ok(()),
         }
     }
 
@@ -165,6 +177,10 @@ impl Handshake {
         let writer = Writer::new(self.socket.writer, write_bytes, Cipher::new(secrets.tx)?, keys);
         Ok(Socket { kept_bytes: Some(reader.kept_bytes()), ..Socket::new(reader, writer) })
     }
+}
+
+fn closed() -> io::Error {
+    io::Error::new(io::ErrorKind::UnexpectedEof, "closed during the TLS handshake")
 }
 
 fn encode<Data>(mut data: EncodeTlsData<'_, Data>, outgoing: &mut Vec<u8>) -> io::Result<()> {

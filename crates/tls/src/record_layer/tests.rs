@@ -53,6 +53,17 @@ impl Caller {
 }
 
 #[tokio::test]
+async fn a_caller_that_has_given_up_is_sent_no_handshake() {
+    let (certs, (mut near, far), mut hello) = (certs(), tokio::io::duplex(1 << 20), Vec::new());
+    let mut tls = ClientConnection::new(certs.credentials().config.get(), "a".try_into().unwrap()).unwrap();
+    tls.write_tls(&mut hello).unwrap();
+    near.write_all(&hello).await.unwrap();
+    near.shutdown().await.unwrap();
+    assert!(certs.accept(split(far)).await.is_err());
+    assert_eq!(near.read_to_end(&mut Vec::new()).await.unwrap(), 0);
+}
+
+#[tokio::test]
 async fn data_comes_back_whole_from_rustls_however_it_is_cut_up() {
     let certs = certs();
     for seed in 0..40 {
