@@ -17,7 +17,7 @@ pub struct DescriptorShares {
 }
 
 impl DescriptorShares {
-    fn of(limit: usize) -> Self {
+    pub fn of(limit: usize) -> Self {
         let reserve = FULL_RESERVE.clamp(limit / 8, limit / 4);
         let (handshakes, http) = (limit / 16, (limit / 8).min(MAX_HTTP_CONNECTIONS));
         Self { clients: limit - reserve - handshakes - http, handshakes, http }

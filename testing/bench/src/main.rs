@@ -24,6 +24,7 @@ mod scratch;
 mod servers;
 mod store;
 mod threads;
+mod warnings;
 mod workload;
 
 use std::process::exit;
@@ -41,6 +42,7 @@ const COULD_NOT_RUN: i32 = 2;
 fn main() {
     anabranch_memory::allocator::keep_freed_memory();
     let command = commands::Command::parse();
+    warnings::show();
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report_panic(panic);

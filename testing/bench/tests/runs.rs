@@ -268,6 +268,29 @@ fn a_load_is_spread_over_enough_processes_that_no_client_goes_without_a_socket()
 }
 
 #[test]
+fn a_load_with_more_clients_than_the_hosts_have_open_files_for_is_refused() {
+    let folder = with_workload("clients = 3000\nwriters = 3000");
+    let script = "ulimit -n 1000 && exec \"$0\" run workload.toml";
+    let mut shell = Command::new("sh");
+    let output = shell
+        .current_dir(&folder)
+        .args(["-c", script, env!("CARGO_BIN_EXE_anabranch-bench")])
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("1000 open files"), "{output:?}");
+}
+
+#[test]
+fn clients_that_connect_only_at_time_0_have_every_event_verified() {
+    let folder = with_workload(
+        "duration_s = 2\nload = [[0, 2000]]\ncold_start = true\nstages = []\nack_p99_ms = 0\nstall_s = 0",
+    );
+    assert_eq!(exit_code(bench(&folder, "run workload.toml --tls --report report.json")), 0);
+    assert!(report(&folder)["events_verified"].as_u64() > Some(3000));
+}
+
+#[test]
 fn a_run_that_is_interrupted_or_killed_leaves_nothing_behind() {
     for signal in [Signal::INT, Signal::KILL] {
         let folder = with_workload("duration_s = 1000\nload = [[0, 10]]");

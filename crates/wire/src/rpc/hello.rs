@@ -47,7 +47,9 @@ pub(super) enum Denial {
     BadToken,
     #[strum(to_string = "this node serves only other nodes; connect to a host")]
     NodesOnly,
-    #[strum(to_string = "the host is full, or this client is at its quota of connections to it")]
+    #[strum(
+        to_string = "the host is full, for lack of open files or of memory, or this client is at its quota of connections to it"
+    )]
     TooManyConnections,
     #[strum(to_string = "it is not the process that the registry names")]
     OtherBoot,

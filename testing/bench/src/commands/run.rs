@@ -94,8 +94,10 @@ impl Run {
     }
 
     fn on_anabranch(&self, workload: &Arc<Workload>) -> Result<History> {
+        let open_files = raise_file_limit()?;
+        load::require_room_at_hosts(workload, open_files)?;
         // One process may not have enough sockets for all the clients.
-        let parts = load::sockets_when_slow(workload).div_ceil(raise_file_limit()? * 4 / 5) as u32;
+        let parts = load::sockets_when_slow(workload).div_ceil(open_files * 4 / 5) as u32;
         let folder = self.site.folder()?;
         let site = Site::whole(workload, &folder, self.site.registry, self.tls)?;
         let (entrance, variables) = admit_load(&site)?;

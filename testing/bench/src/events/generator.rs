@@ -70,8 +70,9 @@ impl Generator {
         }
     }
 
-    pub fn slots(&self) -> usize {
-        self.writers.len()
+    /// That of the present writer in each slot.
+    pub fn identities(&self) -> Vec<u64> {
+        self.writers.iter().map(|writer| writer.identity).collect()
     }
 
     /// Seldom fewer than it will give.

@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use super::scene::Scene;
-use super::sizing::{readers, terminal_threads};
+use super::sizing::{readers, terminal_threads, wake_up_spacing};
 use super::{Share, reader, terminals, worker};
 use crate::affliction::{Afflict, Afflictions};
 use crate::history::{History, Reader, Target};
@@ -19,6 +19,8 @@ pub struct Cast {
     scene: Arc<Scene>,
     share: Share,
     cores: usize,
+    /// For each kind of client.
+    most_threads: usize,
     pub running: FuturesUnordered<JoinHandle<Result<History>>>,
     terminals: Vec<mpsc::UnboundedSender<(usize, u32)>>,
     workers: BTreeMap<u32, Afflict>,
@@ -27,22 +29,25 @@ pub struct Cast {
 impl Cast {
     pub fn new(scene: Arc<Scene>, share: Share) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let parts_here = if scene.workload.client_machines == 0 { share.parts as usize } else { 1 };
+        let most_threads = (cores / 2).div_ceil(parts_here);
         let (running, terminals, workers) = Default::default();
-        Self { scene, share, cores, running, terminals, workers }
+        Self { scene, share, cores, most_threads, running, terminals, workers }
     }
 
     pub fn start_terminals(&mut self) -> Result<Threads> {
         let (scene, tally) = (&self.scene, &self.scene.tally);
         let clients: Vec<_> = self.share.of(0..scene.workload.terminals.clients).collect();
-        let wanted = terminal_threads(&scene.workload) / f64::from(self.share.parts);
-        let count = (wanted.ceil() as usize).min(self.cores / 2).min(clients.len()).max(1);
+        let wanted = terminal_threads(&scene.workload, self.cores) / f64::from(self.share.parts);
+        let count = (wanted.ceil() as usize).min(self.most_threads).min(clients.len()).max(1);
         let mut threads = Threads::new("terminals", count)?;
+        let spacing = wake_up_spacing(&scene.workload, self.cores);
         for thread in 0..count {
             let (sender, drops) = mpsc::unbounded_channel();
             let clients = clients.iter().copied().skip(thread).step_by(count).collect();
             [&tally.connecting, &tally.producing, &tally.working].iter().for_each(|counter| counter.add(1));
             self.terminals.push(sender);
-            self.running.push(threads.spawn(terminals::run(scene.clone(), clients, drops)));
+            self.running.push(threads.spawn(terminals::run(scene.clone(), clients, drops, spacing)));
         }
         Ok(threads)
     }
@@ -52,7 +57,7 @@ impl Cast {
         let all = (1..=workload.last_stream())
             .flat_map(|stage| workload.workers_of(stage).map(move |it| (stage, it)));
         let mine: Vec<_> = self.share.of(all).collect();
-        let mut threads = Threads::new("workers", mine.len().min(self.cores / 2))?;
+        let mut threads = Threads::new("workers", mine.len().min(self.most_threads))?;
         for (stage, number) in mine {
             let name = format!("stage{stage}-worker-{number}");
             let (afflict, faults) = Afflictions::new(workload, Target::Worker(number), name);
@@ -69,7 +74,7 @@ impl Cast {
         let mine = self.share.of(readers(&scene.workload, self.share.parts));
         let mine: Vec<_> = mine.filter(|(reader, ..)| matches!(reader, Reader::Tail(_)) == tails).collect();
         let mut threads =
-            Threads::new(if tails { "tails" } else { "readers" }, mine.len().min(self.cores / 2))?;
+            Threads::new(if tails { "tails" } else { "readers" }, mine.len().min(self.most_threads))?;
         for (reader, stream, keys) in mine {
             [&tally.connecting, &tally.reading].iter().for_each(|counter| counter.add(1));
             tally.catching_up.add(matches!(reader, Reader::Catchup(_)).into());

@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 
 use self::cast::Cast;
 use self::scene::Scene;
-pub use self::sizing::{sockets, sockets_when_slow};
+pub use self::sizing::{require_room_at_hosts, sockets, sockets_when_slow};
 #[cfg(feature = "kafka")]
 pub use self::terminals::LATE;
 pub use self::terminals::record;

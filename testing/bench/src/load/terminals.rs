@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_platform::Env;
 use anyhow::Result;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
@@ -33,28 +34,44 @@ pub type Drops = mpsc::UnboundedReceiver<(usize, u32)>;
 
 struct Instance {
     number: u32,
+    /// Until it has one, its events wait as if its buffer were full.
+    session: Option<Session>,
+    /// The events that have come due since its buffer was found full.
+    backlog: VecDeque<Planned>,
+}
+
+struct Session {
     client: Client,
     /// Stream 0, and the last stream if there are direct events.
     streams: Vec<Stream>,
     /// For each slot, its present identity and that one's writer for each stream.
     writers: Vec<(u64, [Option<Writer>; 2])>,
-    /// The events that have come due since its buffer was found full.
-    backlog: VecDeque<Planned>,
 }
 
 struct Terminals {
     scene: Arc<Scene>,
     clock: Clock,
     alarm: Alarm,
+    /// The alarm rings only at multiples of this.
+    wake_up_spacing: Duration,
     instances: Vec<Instance>,
     schedule: Schedule,
     /// When to turn to each instance that has a backlog, in order.
     retries: VecDeque<(Instant, usize)>,
-    /// It polls only what has been woken. One of these is the commands, and the rest are acknowledgements.
+    /// It polls only what has been woken. One of these is the commands, and the rest are acknowledgements and sessions.
     awaited: FuturesUnordered<Awaited>,
     is_producing: bool,
+    untold: Untold,
     buffer: Vec<u8>,
     history: History,
+}
+
+/// What has yet to be added to the tally, for which all threads contend.
+#[derive(Default)]
+struct Untold {
+    sent: u64,
+    acknowledged: u64,
+    entered: u64,
 }
 
 /// The drops, until the run has stopped.
@@ -63,21 +80,33 @@ type Commands = BoxStream<'static, (usize, u32)>;
 enum Awaited {
     /// With the event's index in the history.
     Ack(usize, Ack),
+    /// With the instance's index.
+    Session(usize, BoxFuture<'static, store::Result<Session>>),
     Command(Option<Commands>),
 }
 
 enum News {
     Answer(usize, store::Result<()>),
+    Session(usize, store::Result<Session>),
     Drop((usize, u32), Option<Commands>),
     Stopped,
 }
 
-pub async fn run(scene: Arc<Scene>, numbers: Vec<u32>, mut drops: Drops) -> Result<History> {
+pub async fn run(
+    scene: Arc<Scene>,
+    numbers: Vec<u32>,
+    mut drops: Drops,
+    wake_up_spacing: Duration,
+) -> Result<History> {
     let generators = Vec::from_iter(numbers.iter().map(|&it| Generator::new(scene.workload.clone(), it)));
-    let slots = Vec::from_iter(generators.iter().map(Generator::slots));
-    let connections = stream::iter(numbers.into_iter().zip(slots))
-        .map(|(number, slots)| Instance::connect(&scene, number, slots));
-    let instances: Vec<_> = connections.buffered(CONNECTING_AT_ONCE).try_collect().await?;
+    let connect = |generator: &Generator| Session::connect(scene.clone(), generator.identities()).boxed();
+    let mut connections = Vec::from_iter(generators.iter().map(connect));
+    let early =
+        if scene.workload.terminals.cold_start { Vec::new() } else { std::mem::take(&mut connections) };
+    let sessions: Vec<_> = stream::iter(early).buffered(CONNECTING_AT_ONCE).try_collect().await?;
+    let mut sessions = sessions.into_iter();
+    let instance = |number| Instance { number, session: sessions.next(), backlog: VecDeque::new() };
+    let instances = Vec::from_iter(numbers.into_iter().map(instance));
     let mut sent = Vec::with_capacity(generators.iter().map(Generator::ample_events).sum());
     // Touching it for the first time would hold up events.
     sent.spare_capacity_mut().fill_with(std::mem::MaybeUninit::zeroed);
@@ -92,14 +121,22 @@ pub async fn run(scene: Arc<Scene>, numbers: Vec<u32>, mut drops: Drops) -> Resu
         clock: scene.clock().await,
         scene,
         alarm,
+        wake_up_spacing,
         instances,
         schedule,
         retries: VecDeque::new(),
         awaited: FuturesUnordered::from_iter([Awaited::Command(Some(commands.boxed()))]),
         is_producing: true,
+        untold: Untold::default(),
         buffer: Vec::new(),
         history: History { sent, ..History::default() },
     };
+    if !connections.is_empty() {
+        terminals.clock.until(Duration::ZERO).await;
+        terminals
+            .awaited
+            .extend(connections.into_iter().enumerate().map(|(at, it)| Awaited::Session(at, it)));
+    }
     while poll_fn(|cx| terminals.poll(cx)).await {
         tokio::task::yield_now().await;
     }
@@ -117,6 +154,7 @@ impl Terminals {
             while let Poll::Ready(news) = self.awaited.poll_next_unpin(cx) {
                 match news.expect("the commands are always awaited") {
                     News::Answer(index, answer) => self.answered(index, &answer),
+                    News::Session(index, session) => self.connected(index, session),
                     News::Drop((fault, number), rest) => {
                         self.drop_instance(fault, number);
                         self.awaited.push(Awaited::Command(rest));
@@ -124,10 +162,11 @@ impl Terminals {
                     News::Stopped => return Poll::Ready(false),
                 }
             }
+            self.tell_tally();
             if offers == OFFERS_AT_ONCE {
                 return Poll::Ready(true);
             }
-            let due = self.schedule.due().map(|due| self.clock.instant(due));
+            let due = self.schedule.due().map(|due| self.alarm_for(due));
             let Some(next) = due.into_iter().chain(self.retries.front().map(|(at, _)| *at)).min() else {
                 if self.awaited.len() == 1 && std::mem::take(&mut self.is_producing) {
                     self.scene.tally.producing.one_less();
@@ -138,12 +177,27 @@ impl Terminals {
         }
     }
 
+    fn tell_tally(&mut self) {
+        let (Untold { sent, acknowledged, entered }, tally) =
+            (std::mem::take(&mut self.untold), &self.scene.tally);
+        let counts = [(&tally.sent, sent), (&tally.acknowledged, acknowledged), (&tally.entered, entered)];
+        counts.into_iter().filter(|(_, count)| *count > 0).for_each(|(counter, count)| counter.add(count));
+    }
+
+    fn alarm_for(&self, due: Duration) -> Instant {
+        let spacing_ns = (self.wake_up_spacing.as_nanos() as u64).max(1);
+        // Threads must not all ring together, or the store would get its events in bursts.
+        let phase_ns = u64::from(self.instances[0].number).wrapping_mul(0x9e37_79b9) % spacing_ns;
+        let at_ns = (due.as_nanos() as u64 + phase_ns).next_multiple_of(spacing_ns) - phase_ns;
+        self.clock.instant(Duration::from_nanos(at_ns))
+    }
+
     /// Tells whether any event was due.
     fn offer_next(&mut self) -> bool {
         let (due, now) = (self.schedule.due().map(|due| self.clock.instant(due)), Instant::now());
         if let Some(due) = due.filter(|due| *due <= now) {
             let (index, planned) = self.schedule.next().expect("it is due");
-            if self.instances[index].backlog.is_empty() {
+            if self.instances[index].backlog.is_empty() && self.instances[index].session.is_some() {
                 if self.offer(index, &planned) {
                     self.history.notes.late_events += u64::from(now - due > LATE);
                     return true;
@@ -168,23 +222,24 @@ impl Terminals {
 
     /// Tells whether the instance had room for the event.
     fn offer(&mut self, index: usize, planned: &Planned) -> bool {
-        let (instance, &Planned { header, slot, bytes, filler }) = (&mut self.instances[index], planned);
+        let session = self.instances[index].session.as_mut().expect("it has connected");
+        let &Planned { header, slot, bytes, filler } = planned;
         let digest = payload::write(&mut self.buffer, &header, bytes, filler);
         let stream = if header.direct { self.scene.workload.last_stream() } else { 0 };
         let key = payload::routing_key(&self.scene.workload, stream, header.account);
-        let (identity, writers) = &mut instance.writers[slot];
+        let (identity, writers) = &mut session.writers[slot];
         if *identity != header.writer {
             (*identity, *writers) = (header.writer, [None, None]);
         }
         let which = usize::from(stream > 0);
-        let writer = writers[which].get_or_insert_with(|| instance.streams[which].writer());
+        let writer = writers[which].get_or_insert_with(|| session.streams[which].writer());
         let Some(accepted) = unconstrained(writer.write(key, &self.buffer)).now_or_never() else {
             return false;
         };
 
         let index = self.history.sent.len();
         self.history.sent.push(record(planned, digest));
-        self.scene.tally.sent.add(1);
+        self.untold.sent += 1;
         match accepted {
             Ok(ack) => self.awaited.push(Awaited::Ack(index, ack)),
             Err(error) => self.answered(index, &Err(error)),
@@ -192,21 +247,32 @@ impl Terminals {
         true
     }
 
+    fn connected(&mut self, index: usize, session: store::Result<Session>) {
+        let instance = &mut self.instances[index];
+        match session {
+            Ok(session) => instance.session = Some(session),
+            Err(error) => return self.scene.mishap(format!("client {} failed: {error}", instance.number)),
+        }
+        if !instance.backlog.is_empty() {
+            self.retries.push_front((Instant::now(), index));
+        }
+    }
+
     /// The client retries whatever can be retried, so an error here is for good.
     fn answered(&mut self, index: usize, answer: &store::Result<()>) {
-        let (sent, tally) = (&mut self.history.sent[index], &self.scene.tally);
+        let sent = &mut self.history.sent[index];
         (sent.answered, sent.answer) = (self.clock.now(), store::answer(answer));
         if let Err(error) = answer {
             return self.scene.mishap(format!("event {} failed: {error}", sent.event.0));
         }
-        tally.acknowledged.add(1);
-        tally.entered.add(u64::from(!sent.direct || self.scene.workload.last_stream() == 0));
+        self.untold.acknowledged += 1;
+        self.untold.entered += u64::from(!sent.direct || self.scene.workload.last_stream() == 0);
     }
 
     fn drop_instance(&mut self, fault: usize, number: u32) {
         let (lasts, start) = (self.scene.workload.faults[fault].lasts, self.clock.now());
         if let Ok(index) = self.instances.binary_search_by_key(&number, |instance| instance.number) {
-            self.instances[index].client.disconnect_for(lasts);
+            self.instances[index].session.iter().for_each(|it| it.client.disconnect_for(lasts));
             let (target, name) = (Target::Client(number), format!("client-{number}"));
             self.history.notes.hits.push(Hit {
                 fault,
@@ -221,6 +287,7 @@ impl Terminals {
 
     /// Events that were never even offered were due all the same.
     fn finish(mut self) -> History {
+        self.tell_tally();
         let backlogs = self.instances.into_iter().flat_map(|instance| instance.backlog);
         let waiting = backlogs.chain(self.schedule.map(|(_, planned)| planned));
         self.history.sent.extend(waiting.map(|planned| record(&planned, Digest::DAMAGED)));
@@ -229,15 +296,16 @@ impl Terminals {
     }
 }
 
-impl Instance {
-    async fn connect(scene: &Scene, number: u32, slots: usize) -> Result<Self> {
+impl Session {
+    /// `identities` are those of its writers at time 0.
+    async fn connect(scene: Arc<Scene>, identities: Vec<u64>) -> store::Result<Self> {
         let (workload, client) = (&scene.workload, scene.connect(&Env::real()).await?);
         let mut streams = vec![store::open(&client, 0).await?];
         if workload.terminals.direct_share > 0.0 {
             streams.push(store::open(&client, workload.last_stream()).await?);
         }
-        let writers = (0..slots).map(|_| (0, [None, None])).collect();
-        Ok(Self { number, client, streams, writers, backlog: VecDeque::new() })
+        let writers = identities.into_iter().map(|it| (it, [Some(streams[0].writer()), None])).collect();
+        Ok(Self { client, streams, writers })
     }
 }
 
@@ -263,6 +331,7 @@ impl Future for Awaited {
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<News> {
         match &mut *self {
             Self::Ack(index, ack) => ack.poll_unpin(cx).map(|answer| News::Answer(*index, answer)),
+            Self::Session(index, session) => session.poll_unpin(cx).map(|it| News::Session(*index, it)),
             Self::Command(commands) => {
                 let command = ready!(commands.as_mut().expect("it has not ended").poll_next_unpin(cx));
                 Poll::Ready(command.map_or(News::Stopped, |drop| News::Drop(drop, commands.take())))

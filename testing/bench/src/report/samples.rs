@@ -108,6 +108,10 @@ impl Sampler<'_> {
         }
         let measured = Moment::from(WARM_UP)..=self.workload.duration.into();
         let (mut counted, mut longest) = (Vec::new(), Moment(0));
+        if kind == Kind::Ack && self.workload.terminals.cold_start {
+            let early = spans.iter().filter(|span| span.start < *measured.start());
+            longest = early.map(|span| span.length()).max().unwrap_or(longest);
+        }
         for span in spans.iter().filter(|span| measured.contains(&span.start)) {
             if outages.iter().any(|window| span.overlaps(window)) {
                 continue;

@@ -58,6 +58,8 @@ pub struct Terminals {
     pub burst: Option<Burst>,
     pub writers: u32,
     pub clients: u32,
+    /// The clients connect only at time 0.
+    pub cold_start: bool,
     pub writer_life: Option<Duration>,
     pub accounts: u64,
     pub zipf: f64,

@@ -24,6 +24,7 @@ const DEFAULTS: &str = r#"
     burst = []
     writers = 1000
     clients = 16
+    cold_start = false
     writer_life_s = 0
     accounts = 1000000
     zipf = 0
@@ -178,6 +179,7 @@ fn terminals(keys: &mut Keys, factor: f64) -> Result<Terminals> {
         burst,
         writers: keys.take::<Count>("writers")?.0,
         clients: keys.take::<Count>("clients")?.0,
+        cold_start: keys.take("cold_start")?,
         writer_life: unless_zero(keys.take::<Seconds>("writer_life_s")?.0),
         accounts,
         zipf: keys.take::<Amount>("zipf")?.0,
