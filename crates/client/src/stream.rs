@@ -63,8 +63,10 @@ impl Stream {
         self.0.map_cache.stream
     }
 
-    /// A writer with an identity of its own. Making one is cheap, and tells the store nothing.
+    /// A writer with an identity of its own. Making one is cheap, and the store keeps nothing for it. A client's first
+    /// has it get ready in the background, so make that ahead of its first event.
     pub fn writer(&self) -> Writer {
+        self.hosts().prepare_datagrams();
         Writer::new(self.0.outlet.clone())
     }
 

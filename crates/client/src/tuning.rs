@@ -29,6 +29,8 @@ pub const LATE_AFTER: Duration = Duration::from_millis(50);
 /// The same for a datagram. No connection breaks to say that its host has been drained and stopped, so a terminal that
 /// has been idle waits this long in a planned move, and then for its write.
 pub const DATAGRAM_LATE_AFTER: Duration = Duration::from_millis(35);
+/// A write is left unchecked for at most this long because another to its container is being checked on. A failover takes less.
+pub const LONGEST_UNCHECKED_WAIT: Duration = Duration::from_secs(1);
 /// On a slower cluster a request is late only after this many times the usual wait, which is a mean of about so many.
 pub const LATE_FACTOR: u32 = 3;
 pub const WAITS_AVERAGED: u32 = 16;
@@ -85,7 +87,7 @@ pub const CUT_OFF_SEARCH_PAUSE: Duration = Duration::from_millis(500);
 pub const LATE_RELAYED_WRITE: Duration = Duration::from_millis(125);
 /// Nothing else holds back a client that sends datagrams faster than they are answered.
 pub const MAX_UNANSWERED_DATAGRAMS: usize = 256;
-/// Traffic to one container is worth a socket to its owner from this rate on.
+/// Traffic to one container is worth a socket to its owner once it is a second's worth ahead of this rate.
 pub const HEAVY_BYTES_PER_SECOND: usize = 256 << 10;
 /// Relaying a call costs about as much as relaying this many bytes, so 16 calls a second are heavy too.
 pub const CALL_WORTH_BYTES: usize = 16 << 10;

@@ -27,6 +27,8 @@ type Awaited = Arc<Mutex<Waiters>>;
 #[derive(Default)]
 struct Waiters {
     by_id: FxHashMap<DatagramId, Waiter>,
+    /// Each container's latest write to have been checked on. It may have ended.
+    checked: FxHashMap<ContainerId, DatagramId>,
     callbacks: Callbacks,
     /// That of the socket's task, once it has run.
     waker: Option<Waker>,
@@ -43,7 +45,7 @@ impl Waiters {
     /// Gives where the answer will come.
     fn add(&mut self, sent: &SentDatagram, container: Option<ContainerId>) -> oneshot::Receiver<Answer> {
         let (host, (answer, receiver)) = (sent.host.clone(), oneshot::channel());
-        self.by_id.insert(sent.id, Waiter { host, container, answer, is_held: false, not_held: None });
+        self.by_id.insert(sent.id, Waiter { host, container, answer, is_held: false, not_held: Vec::new() });
         receiver
     }
 
@@ -58,7 +60,8 @@ struct Waiter {
     container: Option<ContainerId>,
     answer: oneshot::Sender<Answer>,
     is_held: bool,
-    not_held: Option<oneshot::Sender<()>>,
+    /// Its own check, and those that follow it.
+    not_held: Vec<oneshot::Sender<()>>,
 }
 
 pub struct DatagramClient {
@@ -93,10 +96,22 @@ impl Expected {
     }
 
     /// Gives word once the host has said that it does not hold the write. Its answer may still be on the way.
-    pub fn watch_not_held(&self) -> oneshot::Receiver<()> {
-        let (sender, receiver) = oneshot::channel();
-        self.awaited.lock().by_id.entry(self.datagram.id).and_modify(|waiter| waiter.not_held = Some(sender));
+    pub fn begin_check(&self, container: ContainerId) -> oneshot::Receiver<()> {
+        let ((sender, receiver), mut waiters) = (oneshot::channel(), self.awaited.lock());
+        waiters.checked.insert(container, self.datagram.id);
+        waiters.by_id.entry(self.datagram.id).and_modify(|waiter| waiter.not_held.push(sender));
         receiver
+    }
+
+    /// The same word about another write to the container, if one is being checked on. It fails if that ends otherwise.
+    pub fn follow(&self, container: ContainerId) -> Option<oneshot::Receiver<()>> {
+        let Waiters { by_id, checked, .. } = &mut *self.awaited.lock();
+        let first = by_id.get_mut(checked.get(&container)?);
+        let first = first.filter(|it| !it.not_held.is_empty() && it.host == self.datagram.host)?;
+        let (sender, receiver) = oneshot::channel();
+        first.not_held.retain(|it| !it.is_closed());
+        first.not_held.push(sender);
+        Some(receiver)
     }
 
     /// It may wait for ever. `None` means that no answer will come.
@@ -332,8 +347,8 @@ async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, 
             awaited.lock().on_heard(id).into_iter().for_each(|it| it.is_held = true)
         }
         Some(Ok((Datagram::NotHeld(id), _))) => {
-            let watcher = awaited.lock().on_heard(id).and_then(|it| it.not_held.take());
-            watcher.map(|watcher| watcher.send(()));
+            let watchers = awaited.lock().on_heard(id).map(|it| std::mem::take(&mut it.not_held));
+            watchers.into_iter().flatten().for_each(|watcher| _ = watcher.send(()));
         }
         _ => {}
     };

@@ -3,12 +3,16 @@
 //! A write that is slow is not sent again, or a throttled store would be sent everything over and over. The client
 //! asks the host whether it still holds the write, and watches the routes. It gives the write up, to be sent anew,
 //! once it is known to be lost, its container has moved, or the host has been silent for a timeout.
+//!
+//! A container that is slow makes all its writes late, and checking on one costs several times as much as sending it. So
+//! only one is checked on, and the others *follow* it. A move or a silence ends them all together.
 
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Address, ContainerId, Error, Result};
+use anabranch_model::{Address, ClusterId, ContainerId, Error, Result};
 use anabranch_wire::calls::events::{Append, Outcome, Written};
 use anabranch_wire::datagram::{
     Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES, are_named, is_reliable, suits,
@@ -23,7 +27,7 @@ use super::datagram_client::{Expected, SentDatagram};
 use super::health::Circuit;
 use super::watches::{Connect, Interest};
 use super::{Hosts, State};
-use crate::tuning::{DATAGRAM_LATE_AFTER, LATE_AFTER};
+use crate::tuning::{DATAGRAM_LATE_AFTER, LATE_AFTER, LONGEST_UNCHECKED_WAIT};
 
 thread_local! {
     /// A thread's clients share it, so it stays in the processor's cache.
@@ -31,6 +35,45 @@ thread_local! {
 }
 
 impl Hosts {
+    /// Gets a ticket, and then finds out whether datagrams get through. Until that is known writes are relayed, at several
+    /// times the cost, and a crowd that began together would slow its hosts until all its clients dialled others.
+    pub fn prepare_datagrams(self: &Arc<Self>) {
+        if self.settings.datagrams && !self.has_prepared_datagrams.swap(true, Relaxed) && self.has_ticket() {
+            self.send_first_probe();
+        }
+    }
+
+    pub(super) fn send_first_probe(self: &Arc<Self>) {
+        let (state, now) = (&mut *self.state.lock(), self.env.now());
+        if state.health.cluster().is_none() && now >= state.offline_until {
+            let gateway = state.gateway(&self.env);
+            self.cluster_or_probe(state, &gateway, now);
+        }
+    }
+
+    /// `None` unless datagrams are believed to reach the host, which is then probed if that is due.
+    fn cluster_or_probe(
+        self: &Arc<Self>,
+        state: &mut State,
+        host: &Address,
+        now: Instant,
+    ) -> Option<ClusterId> {
+        match state.health.datagrams(host, now) {
+            Circuit::Closed(cluster) => Some(cluster),
+            Circuit::Open => None,
+            Circuit::HalfOpen => {
+                let (hosts, probed) = (self.clone(), host.clone());
+                self.spawn_paid(
+                    state,
+                    Purpose::Ping,
+                    host.clone(),
+                    async move { hosts.probe(&probed).await },
+                );
+                None
+            }
+        }
+    }
+
     /// Takes appends for one container. `None` means that they must go by a connection.
     pub fn write_by_datagram(
         self: &Arc<Self>,
@@ -87,15 +130,7 @@ impl Hosts {
         let container = appends[0].container;
         let mut state = self.state.lock();
         let owner = state.routing.owner(container).filter(|_| now >= state.offline_until)?.clone();
-        let cluster = match state.health.datagrams(&owner, now) {
-            Circuit::Closed(cluster) => cluster,
-            Circuit::Open => return None,
-            Circuit::HalfOpen => {
-                let (hosts, host) = (self.clone(), owner.clone());
-                self.spawn_paid(&mut state, Purpose::Ping, owner, async move { hosts.probe(&host).await });
-                return None;
-            }
-        };
+        let cluster = self.cluster_or_probe(&mut state, &owner, now)?;
         let (id, known_routes) = (DatagramId(self.env.random()), state.routing.version());
         Datagram::Write { id, cluster, known_routes, appends: appends.to_vec() }
             .encode_into(events, datagram)?;
@@ -147,6 +182,11 @@ impl Hosts {
         mut expected: Expected,
         sent: Instant,
     ) -> Option<Answer> {
+        if unsent.is_none()
+            && let Some(outcome) = self.follow_checked_write(&mut expected, container, sent).await
+        {
+            return outcome;
+        }
         let exchange = async {
             match unsent {
                 Some(datagram) => Box::pin(self.post.exchange(&self.env, &datagram, &mut expected)).await,
@@ -168,14 +208,37 @@ impl Hosts {
         }
     }
 
+    /// `None` if the write must look after itself.
+    async fn follow_checked_write(
+        &self,
+        expected: &mut Expected,
+        container: ContainerId,
+        sent: Instant,
+    ) -> Option<Option<Answer>> {
+        let mut too_long = None;
+        loop {
+            let was_lost = expected.follow(container)?;
+            tokio::select! {
+                biased;
+                answer = expected.answer() => return Some(answer),
+                // Writes are often lost together, and must not find that out one after another.
+                was_lost = was_lost => was_lost.err()?,
+                () = too_long.get_or_insert_with(|| self.env.sleep_until(sent + LONGEST_UNCHECKED_WAIT)) => return None,
+            };
+        }
+    }
+
     async fn await_late_answer(
         self: &Arc<Self>,
         mut expected: Expected,
         container: ContainerId,
         sent: Instant,
     ) -> Option<Answer> {
+        if let Some(outcome) = self.follow_checked_write(&mut expected, container, sent).await {
+            return outcome;
+        }
         let (env, write, asked_at) = (&self.env, expected.sent(), Mutex::new(sent));
-        let (owner, not_held) = (&write.host, expected.watch_not_held());
+        let (owner, not_held) = (&write.host, expected.begin_check(container));
         let answer = async {
             tokio::select! {
                 biased;

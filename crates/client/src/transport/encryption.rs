@@ -149,5 +149,10 @@ impl Hosts {
             Err(error) if error.is_refusal() => None,
             _ => Some(self.env.now() + self.settings.patience),
         };
+        let is_usable = self.env.now() < state.usable_until;
+        drop(state);
+        if is_usable {
+            self.send_first_probe();
+        }
     }
 }

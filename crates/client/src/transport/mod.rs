@@ -36,7 +36,7 @@ mod tests;
 mod waits;
 mod watches;
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -82,6 +82,7 @@ pub struct Hosts {
     bypass_rank: f64,
     state: Mutex<State>,
     post: DatagramClient,
+    has_prepared_datagrams: AtomicBool,
     /// Every cluster numbers its streams and segments alike, so another's host would take any request for its own.
     cluster: ClusterPin,
     routes_version: AtomicU64,
@@ -248,6 +249,7 @@ impl Hosts {
             bypass_rank: env.random_fraction(),
             state,
             post: DatagramClient::new(env),
+            has_prepared_datagrams: AtomicBool::new(false),
             routes_version: AtomicU64::new(0),
             routes_changed: Notify::new(),
             reconnected: Notify::new(),
@@ -259,7 +261,11 @@ impl Hosts {
         }
         // Every client may have been given the same seed, so each now picks its gateway at random.
         let mut state = hosts.state.lock();
-        state.routing.replace_gateway(None);
+        let seed = state.routing.replace_gateway(None).filter(|seed| state.routing.lists(seed));
+        // One seed is as random a choice as another, and keeping the first saves a handshake.
+        if seed.is_some() && seeds.contains(&state.gateway(env)) {
+            state.routing.replace_gateway(seed);
+        }
         let gateway = state.gateway(env);
         state.peers.retain(|address, _| *address == gateway);
         state.watches.end_all();

@@ -40,9 +40,10 @@ struct Errors {
     latest: Instant,
 }
 
-struct Traffic {
-    since: Instant,
-    bytes: usize,
+/// A leaky bucket, which stays full once it has filled.
+enum Traffic {
+    Light { empty_at: Instant },
+    Heavy,
 }
 
 impl Routing {
@@ -111,14 +112,15 @@ impl Routing {
 
     /// Counts a call, and tells whether the container's traffic has ever been heavy.
     pub fn is_heavy_with(&mut self, container: ContainerId, bytes: usize, now: Instant) -> bool {
-        let traffic = self.traffic.entry(container).or_insert(Traffic { since: now, bytes: 0 });
-        if traffic.bytes < HEAVY_BYTES_PER_SECOND {
-            if (now - traffic.since).as_secs() > 0 {
-                *traffic = Traffic { since: now, bytes: 0 };
+        let traffic = self.traffic.entry(container).or_insert(Traffic::Light { empty_at: now });
+        if let Traffic::Light { empty_at } = traffic {
+            let seconds = bytes.max(CALL_WORTH_BYTES) as f64 / HEAVY_BYTES_PER_SECOND as f64;
+            *empty_at = now.max(*empty_at) + Duration::from_secs_f64(seconds);
+            if *empty_at >= now + Duration::from_secs(1) {
+                *traffic = Traffic::Heavy;
             }
-            traffic.bytes += bytes.max(CALL_WORTH_BYTES);
         }
-        traffic.bytes >= HEAVY_BYTES_PER_SECOND
+        matches!(traffic, Traffic::Heavy)
     }
 
     /// Whether they lead from the client's routes to later ones.
@@ -279,6 +281,13 @@ mod tests {
         routing.learn(3, &later);
         assert!(!routing.is_news(2, &routing.routes().changes_to(&routes(2, &["a"]))));
         assert_eq!(routing.owner(FIRST), Some(&address("b")));
+    }
+
+    #[test]
+    fn a_busy_second_does_not_make_a_terminal_heavy_but_a_lasting_rate_does() {
+        let (mut routing, start) = (routing(), some_instant());
+        let mut is_heavy_at = |turn: u32| routing.is_heavy_with(FIRST, 1000, start + SECOND / 25 * turn);
+        assert!(!(0..25).any(&mut is_heavy_at) && (25..50).any(is_heavy_at));
     }
 
     #[test]

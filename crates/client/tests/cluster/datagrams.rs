@@ -163,6 +163,71 @@ fn a_terminal_that_waits_long_for_a_slow_store_sends_nothing_twice_and_seldom_as
 }
 
 #[test]
+fn a_writer_that_is_made_ahead_sends_even_its_first_event_as_a_datagram() {
+    run_with(true, 3, 3, async |cluster| {
+        cluster.stream("events", 6).await;
+        let (meter, env) = Meter::on(cluster.world.node("terminal").env());
+        let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
+        let mut writer = stream.writer();
+        env.sleep(SECOND / 10).await;
+        let received_bytes = meter.received_bytes();
+        writer.write(key(0), payload(0)).await.unwrap().await.unwrap();
+        assert_eq!(meter.received_bytes(), received_bytes);
+    });
+}
+
+#[test]
+fn a_client_that_is_given_every_host_dials_once() {
+    run_with(true, 3, 1, async |cluster| {
+        for _ in 0..60 {
+            cluster.client("terminals").await.streams().await.unwrap();
+        }
+        assert_eq!(cluster.world.node("terminals").sent().dials, 60);
+    });
+}
+
+#[test]
+fn only_one_of_a_slow_containers_late_writes_is_checked_on() {
+    run_with(true, 3, 3, async |cluster| {
+        cluster.stream("events", 1).await;
+        let env = cluster.world.node("terminal").env();
+        let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
+        trickle(&cluster, &stream, 0..10).await;
+        let disks = ["log-0", "log-1", "log-2"];
+        let stall = |stalled| disks.map(|name| cluster.world.node(name).disk().stall(stalled));
+        stall(true);
+        let mut acks = Vec::new();
+        for number in 10..30 {
+            acks.push(stream.writer().write(key(number), payload(number)).await.unwrap());
+            env.sleep(10 * MILLISECOND).await;
+        }
+        env.sleep(SECOND / 5).await;
+        assert_eq!(cluster.world.count("datagram_enquiry"), 1);
+        stall(false);
+        try_join_all(acks).await.unwrap();
+    });
+}
+
+#[test]
+fn writes_that_are_lost_together_are_found_out_together() {
+    run_with(true, 3, 3, async |cluster| {
+        cluster.stream("events", 1).await;
+        let (world, terminal) = (&cluster.world, cluster.world.node("terminal"));
+        let stream = cluster.client("terminal").await.stream("events").await.unwrap();
+        trickle(&cluster, &stream, 0..10).await;
+        cluster.hosts.iter().for_each(|host| world.cut_one_way(&terminal, host));
+        let mut acks = Vec::new();
+        for number in 10..16 {
+            acks.push(stream.writer().write(key(number), payload(number)).await.unwrap());
+            world.sleep(10 * MILLISECOND).await;
+        }
+        world.heal();
+        world.env().timeout(SECOND * 3 / 10, try_join_all(acks)).await.expect("they took turns").unwrap();
+        require_exactly(&read(&stream).await, 0..16);
+    });
+}
+
+#[test]
 fn a_slow_spell_does_not_keep_a_terminal_waiting_for_a_host_that_is_lost_soon_or_long_after() {
     [SECOND, 60 * SECOND].into_iter().for_each(lose_the_owner_after_a_slow_spell);
 }

@@ -58,7 +58,9 @@ fn a_lag_is_not_zero_while_a_commit_waits_for_its_merge() {
 fn a_lag_is_unknown_and_not_zero_while_the_hosts_of_its_source_are_silent() {
     run(1, async |cluster| {
         cluster.leave_load_on_sick_hosts().await;
-        let (client, input) = (cluster.client("admin").await, cluster.stream("in", 6).await);
+        // A client that had to change its gateway could ask too late, when the containers have new owners.
+        cluster.hosts.iter().skip(1).for_each(|host| cluster.world.cut(&cluster.world.node("asker"), host));
+        let (client, input) = (cluster.client("asker").await, cluster.stream("in", 6).await);
         input.worker("ledger", named("bob")).await.unwrap().leave().await.unwrap();
         assert_eq!(client.group("ledger").await.unwrap().lag_bytes, 0);
         cluster.hosts.iter().skip(1).for_each(|host| host.crash());

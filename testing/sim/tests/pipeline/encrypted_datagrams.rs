@@ -15,8 +15,8 @@ use crate::rig::{Rig, SECOND};
 
 const HOUR: Duration = Duration::from_secs(3600);
 const SECRET: &str = "card 4111 1111 1111 1111";
-/// Those that it takes to show the right to write, to fetch a ticket, and to probe.
-const FIRST_EVENTS: u64 = 3;
+/// It takes one to show the right to write.
+const FIRST_EVENTS: u64 = 1;
 
 struct Scene {
     rig: Rig,
