@@ -69,7 +69,7 @@ impl DiskBackend {
         let folder = Folder {
             path: std::path::absolute(path)?,
             blocks: Blocks::default(),
-            next_draft: getrandom::u64().map_err(io::Error::other)?.into(),
+            next_draft: getrandom::u64().map_err(|it| io::Error::other(it.to_string()))?.into(),
             reads: Semaphore::new(READS_AT_ONCE).into(),
             writes: Semaphore::new(WRITES_AT_ONCE).into(),
             _lock: lock,
