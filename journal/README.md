@@ -12,7 +12,8 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 
 - [ledger-protocol](ledger-protocol.md): four rules that differ from BookKeeper's, and why.
 - [ledger-model](ledger-model.md): what a model of that protocol found.
-- [keepers](keepers.md): why a few log servers hold each log's record, what that costs, and what a takeover still needs of etcd.
+- [keepers](keepers.md): why a few log servers hold each log's record, and what that costs.
+- [etcd-election](etcd-election.md): why etcd's election is short, and why takeovers still wait for it.
 - [journal-layout](journal-layout.md): how a log server lays out its disk.
 - [looking-for-damage](looking-for-damage.md): reading journals and objects back, and why an offline backup replaces `salvage`.
 - [room](room.md): one rule for what may enter a log that is filling up.

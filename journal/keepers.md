@@ -48,45 +48,19 @@ Shrinking has a price too. A keeper that was only cut off is dropped, and cannot
 - A keeper whose disk hung, and that had nothing to write, answered for ever. A check of its disk now makes it write. One that did have something to write never failed a call either, since its heartbeats went on.
 - A declaration was thought to need no date, since the set drops its server at once. A review showed two ways round that: a set that shrinks to one, and a keeper that is declared while too few are left to drop it. A set now has two at least, and a declaration must follow the others' restarts.
 - A keeper whose disk hung was dropped even from three, so the log did not go on when that disk recovered and another hung. It now stays for want of three.
-- The keeper's files have a 256th of the budget each, from 16 KiB to 4 MiB. At 2 KiB, storms outgrew them. Records that outgrow them still take the folder past its budget.
+- The keeper's files have a 256th of the budget each, from 16 KiB to 4 MiB. At 2 KiB, storms outgrew them. Records that outgrow them [take room from the journal](bugs/1901-keepers-files-outgrow-the-budget.md).
 
 ## Failover, and what etcd is still needed for
 
 A lost zone leaves three keepers of five, so takeovers do not wait for the set to change. A takeover makes two synced calls to the keepers, which share their syncs among all logs. It surveys nine servers and the log's own, in place of all of them twice.
 
-etcd's election is still on the path, in four places. None of them now decides where a log ends, so each can be moved without a new proof.
-
-| a takeover still | to take it off the path |
-| --- | --- |
-| claims the log in the registry first | A host's epoch comes from the controller, so only controllers need this, to settle their races. |
-| reads all marks, and whether the cluster is read-only | Use what the process follows already. The leader's assignment can carry the second. |
-| writes the registry's copy before it serves | Write it afterwards. `node wait`, `declare-lost` and a log server's start must then ask the keepers, or wait for the copy. |
-| reads its members' records, for drains | A draining server could refuse a new ledger itself. |
-
-The third is the real work, and gives up the registry as a second copy for a moment. It was left, so that the rule could be attacked first.
+A takeover still calls etcd five times in turn. [Its election is short enough](etcd-election.md) not to matter.
 
 ## What is left
 
-**Two tests are known to fail.** One is `no_late_copy_of_any_call_undoes_what_was_answered_and_every_call_is_copied`, at seed 199 of `redelivery`: a folder is 8.5 KiB over its budget of 4 MiB.
-Probably the records outgrew the keepers' files, whose growth the journal makes no room for. It was not traced.
-
-The other is `every_balance_is_right_once_a_lost_site_is_restored_and_the_outboxes_are_replayed`, at seed 75 of `restore`. The other 99 seeds pass. After the streams are deleted, one container's objects stay in storage. Nothing is lost, and the cause is not known.
-That cluster has budgets of 512 KiB, of which the keepers' files take 32, and `believe_after`. It may be an older bug that the shifted draws have uncovered.
-
-| what | how far it has been run |
-| --- | --- |
-| The scenarios `ledger` and `init` | All their usual seeds pass. |
-| `pipeline`, `stateful`, `copies` and `offline` | They passed before the last two changes, which shortened the wait under `believe_after` and changed how a start is dated. |
-| `redelivery` | Of seeds 101 to 299, all but 199 pass. The earlier ones passed before those changes. |
-| The other simulated tests of the simulator, the client, the controller, the log server and the registry | One whole run had 27 failures among 1,655, which led to the fixes above. Since then only those, and most of `log_hazards`, `log_upkeep` and `control`, have been run. `log_hazards::reserve` has never been run to its end. |
-| Real processes | The reproductions of bugs 1740 and 1830 hold, and so does the first one's control. So does an upgrade from 0.3.0 under load. All of these ran before the last two changes. **No test of the command, of Python or of the audit has been run.** Any that kills most log servers together, expects a new server to wait, or reads the status's columns may need a change. |
-| The mutants in `keepers.toml` | None has been run. So the simulator's new tests have not been seen to fail without their rules, though the model's have. |
-| The example of a next release | Its hunk in `controller/src/leader/status.rs` needs refitting. |
-
-These are known, and not done:
-
-- Bug 1831 is open.
-- If every member of a chosen successor dies before any has it, the sealed set offers it for ever, and declaring them lost does not help.
-- A keeper whose disk hangs cannot be declared lost until it is stopped. Records that outgrow the keepers' files take a folder past its budget.
+- With three log servers, [one that returns just as another goes](bugs/1831-two-of-three-servers-are-not-enough.md) is not enough. That is by design.
+- A keeper whose disk hangs cannot be declared lost until it is stopped.
 - Only a storm of its own has a registry whose members diverge, and it has one log and no hosts. The general storms must end in progress, which a diverged registry need not allow.
-- The model has no declarations, which is where bug 1830 was.
+- The model has no sets of five, no new founding, and no [restart of only a process](bugs/1903-two-killed-servers-wait-for-the-third.md).
+
+The 24 mutants in `keepers.toml` that the simulator judges have been run, from one build that had a switch for each. All were caught but `old-snapshot-joins`, which the rule for bug 1601 had hidden, and which has a new test.

@@ -211,7 +211,7 @@ async fn roll(log: &Arc<Shared>, chosen: Vec<Candidate>, feeds: &mut Vec<Task>) 
         chosen.into_iter().map(|candidate| (candidate.member, candidate.room)).unzip();
     let (number, copies) = (ownership.next_ledger_number(), log.client.settings.copies);
     let waiting = log.warn_once("a roll");
-    let check_registry = || log.client.marks.require_current(&log.client.registry).err_into();
+    let check_registry = || log.client.marks.require_still_current(&log.client.registry).err_into();
     futures::try_join!(check_registry(), ownership.check_claim(&waiting))?;
     let ledger = log.change_window(|window| {
         let ledger = Ledger { number, first: window.acknowledged(), copies, members, stand_ins: Vec::new() };

@@ -207,6 +207,25 @@ fn snapshots_that_are_behind_their_marks_wait_while_their_servers_are_paused() {
     });
 }
 
+#[test]
+fn snapshots_that_are_behind_their_marks_wait_on_their_servers_own_hosts_too() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let (client, servers) = (scene.client("owner").await, &scene.cluster.log_servers);
+        let log = scene.own(&client, 1).await;
+        let snapshots = Vec::from_iter(servers.iter().map(|it| it.node.disk().copy()));
+        append(&log, "after the snapshots").await;
+        world.sleep(3 * SECOND).await;
+        servers.iter().for_each(|server| server.lose_power());
+        for (server, snapshot) in servers.iter().zip(&snapshots) {
+            server.node.disk().restore(snapshot);
+            server.start();
+        }
+        world.sleep(10 * SECOND).await;
+        assert_eq!(world.count("log_server_waited_for_its_disk"), 3);
+    });
+}
+
 /// No mark shows what the originals store once they have lost the registry.
 #[test]
 fn snapshots_that_are_as_new_as_their_marks_wait_while_their_servers_are_silent() {

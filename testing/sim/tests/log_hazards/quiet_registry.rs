@@ -150,6 +150,30 @@ fn a_takeover_needs_no_operator_after_a_pause_of_the_registry_in_which_two_log_s
     }
 }
 
+/// When a zone is lost every log rolls, just as takeovers are waiting for the registry.
+#[test]
+fn a_roll_reads_all_marks_once_at_most_and_only_for_a_server_that_is_new_to_it() {
+    const SERVERS: usize = 60;
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, SERVERS).await;
+        let client = scene.client("owner").await;
+        let log = scene.own(&client, 1).await;
+        let roll = async || {
+            let (members, rolls) = (members_and_others(&scene).await.0, world.count("ledger_rolled"));
+            append(&log, "entry").await;
+            world.sleep(3 * SECOND).await;
+            scene.cluster.take_registry_traffic();
+            client.avoid([members[0].name()].into());
+            while world.count("ledger_rolled") == rolls {
+                world.sleep(SECOND / 1000).await;
+            }
+            scene.cluster.take_registry_traffic().records
+        };
+        let records = [roll().await, roll().await, roll().await];
+        assert!(records.iter().all(|it| *it < 2 * SERVERS as u64) && records[2] < 10, "{records:?}");
+    });
+}
+
 /// Each start makes a mark, so the stale registry comes to have more than the newest.
 #[test]
 fn servers_that_have_started_again_and_again_on_a_stale_registry_accept_the_newest() {
