@@ -9,7 +9,6 @@ mod import;
 mod input;
 mod kafka;
 mod logs;
-mod nap;
 pub mod node;
 pub mod output;
 mod paths;

@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 
 use anabranch_http::{Guard, Router};
 use anabranch_model::{Address, Zone};
-use anabranch_platform::{Env, Listener};
+use anabranch_platform::{Env, Listener, MOST_THREADS, nap};
 use anabranch_registry::{Location, Registry};
 use anabranch_tls::NodeCerts;
 use anyhow::{Context, Result, bail, ensure};
@@ -14,7 +14,7 @@ use clap::Args;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{nap, restart};
+use crate::restart;
 
 #[derive(Args)]
 pub struct NodeArgs {
@@ -47,7 +47,7 @@ pub struct NodeArgs {
     #[arg(long)]
     insecure: bool,
 
-    /// The most threads that serve requests. By default a host has one for each core, up to 8 and to one for every
+    /// The most threads that serve requests. By default a host has one for each core, up to 32 and to one for every
     /// 500MB of --memory, and uses more than one only while it needs them. Other roles have one
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -73,16 +73,18 @@ impl NodeArgs {
         self.run_on(runtime, NonZeroUsize::MIN, role)
     }
 
-    /// For a role that has [urgent](Env::urgent) tasks. By default it gets a thread for each core, up to `most_threads`.
+    /// For a role that has [shards](Env::shard), and is told how many threads there are for them. By default it gets a thread for each core, up to `most_threads`.
     pub fn run_on_cores<T>(
         &self,
         most_threads: NonZeroUsize,
-        role: impl AsyncFnOnce(Env) -> Result<T>,
+        role: impl AsyncFnOnce(Env, usize) -> Result<T>,
     ) -> Result<()> {
         let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
         let mut runtime = Builder::new_current_thread();
         nap::when_busy(&mut runtime);
-        self.run_on(runtime, self.threads.unwrap_or(cores.min(most_threads)), role)
+        let threads = self.threads.unwrap_or(cores.min(most_threads));
+        ensure!(threads.get() <= MOST_THREADS, "a host can have at most {MOST_THREADS} --threads");
+        self.run_on(runtime, threads, async |env| role(env, threads.get()).await)
     }
 
     /// For a role whose tasks spend their time in brief writes to a disk. It takes no naps, and `role` should spawn its work.
@@ -186,7 +188,11 @@ pub(crate) fn run_until_stopped<T>(
 ) -> Result<()> {
     let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(until_stopped(threads, work));
-    runtime.shutdown_background();
+    match threads.get() {
+        1 => runtime.shutdown_background(),
+        // The other threads run on until the process ends, and must not find the tasks that they await gone.
+        _ => std::mem::forget(runtime),
+    }
     outcome
 }
 

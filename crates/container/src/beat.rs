@@ -1,7 +1,8 @@
 //! The batching interval: how often a host's busy containers write to their logs.
 //!
 //! It is [`Settings::gather`](crate::Settings::gather), unless the host is delivering events to a stage that commits so
-//! often that such waits would be much of its latency. A pipeline that commits every ten seconds gains nothing by a
+//! often that such waits would be much of its latency, or has so many writers that each beat is a long burst. Otherwise a pipeline
+//! that commits every ten seconds gains nothing by a
 //! shorter wait, and would pay for it in syncs. The interval is only ever halved, so hosts that differ still write together.
 
 use std::sync::Arc;
@@ -11,8 +12,8 @@ use anabranch_platform::Env;
 use parking_lot::Mutex;
 
 use crate::tuning::{
-    BEATS_PER_COMMIT, COMMON_SNAPSHOTS_EVERY, LONGEST_INTERVAL_WITHOUT_NAPS, SHORT_BEAT_KEPT_FOR,
-    SHORTEST_BEAT,
+    APPENDS_TO_HALVE_THE_BEAT, BEATS_PER_COMMIT, COMMON_SNAPSHOTS_EVERY, LONGEST_INTERVAL_WITHOUT_NAPS,
+    SHORT_BEAT_KEPT_FOR, SHORTEST_BEAT,
 };
 
 pub struct Beat {
@@ -53,6 +54,14 @@ impl Beat {
         self.is_hurried().then(|| self.env.wall_clock().0 / COMMON_SNAPSHOTS_EVERY.as_micros() as u64)
     }
 
+    pub(crate) fn on_written(&self, appends: usize) {
+        if appends * self.divisor() as usize >= APPENDS_TO_HALVE_THE_BEAT
+            && let Some(until) = self.halved_until.lock().first_mut()
+        {
+            *until = self.env.now() + SHORT_BEAT_KEPT_FOR;
+        }
+    }
+
     pub fn on_delivered_to_stage(&self, commit_every: Duration) {
         let is_too_long = |halvings: u32| self.longest / (1 << halvings) > commit_every / BEATS_PER_COMMIT;
         if is_too_long(0) {
@@ -89,6 +98,18 @@ mod tests {
     use anabranch_world::World;
 
     use super::*;
+
+    #[test]
+    fn the_beat_is_halved_once_for_as_long_as_there_are_very_many_appends() {
+        World::run(0, async |world| {
+            let beat = Beat::new(&world.env(), Duration::from_millis(10));
+            for (appends, divisor) in [(399, 1), (400, 2), (200, 2), (4000, 2), (199, 2), (199, 1)] {
+                world.sleep(SHORT_BEAT_KEPT_FOR * 2 / 3).await;
+                beat.on_written(appends);
+                assert_eq!(beat.divisor(), divisor, "after {appends}");
+            }
+        });
+    }
 
     #[test]
     fn the_stage_that_commits_most_often_sets_the_beat_while_it_gets_events() {

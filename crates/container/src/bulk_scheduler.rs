@@ -1,11 +1,11 @@
 //! Keeps bulk work from burying the terminals.
 //!
-//! An append passes through a host's thread several times, and waits each time for everything else that is ready.
+//! Until a host has spread its shards, or if it has one core, an append waits several times for everything else that is ready.
 //! So backlogged readers, tiering and pulls work in small steps, and take turns: one step, then a look at every
-//! socket. They still get all of the thread's idle time.
+//! socket. They still get all of the thread's idle time. Each thread has its own turns.
 
 use anabranch_model::{ClientId, StreamId};
-use anabranch_platform::Env;
+use anabranch_platform::{Env, MOST_THREADS};
 use tokio::sync::Mutex;
 
 use super::read::reader_lines::ReaderLines;
@@ -13,22 +13,27 @@ use crate::tuning::{LEAST_BULK_BYTES_PER_S, LONGEST_TURN_BYTES, STEP_BYTES};
 
 pub struct BulkScheduler {
     env: Env,
+    threads: Vec<Turns>,
+}
+
+#[derive(Default)]
+struct Turns {
     left_bytes: Mutex<u64>,
     readers: ReaderLines,
 }
 
 impl BulkScheduler {
     pub fn new(env: &Env) -> Self {
-        Self { env: env.clone(), left_bytes: Mutex::new(0), readers: ReaderLines::default() }
+        Self { env: env.clone(), threads: (0..MOST_THREADS).map(|_| Turns::default()).collect() }
     }
 
     pub async fn wait_to_read(&self, client: ClientId, stream: StreamId, bytes: u64) {
-        self.readers.wait(client, stream, self.wait(bytes)).await;
+        self.threads[self.env.thread()].readers.wait(client, stream, self.wait(bytes)).await;
     }
 
     /// Small steps share a turn, or a busy host would get less done the smaller they were.
     pub async fn wait(&self, bytes: u64) {
-        let mut left_bytes = self.left_bytes.lock().await;
+        let mut left_bytes = self.threads[self.env.thread()].left_bytes.lock().await;
         if *left_bytes < bytes {
             let began = self.env.now();
             tokio::task::yield_now().await;

@@ -10,6 +10,7 @@ mod bulk_scheduler;
 mod core;
 mod expiry;
 mod flush_timer;
+mod inbox;
 mod load;
 mod log_pages;
 mod obey;
@@ -36,7 +37,7 @@ use std::time::{Duration, Instant};
 use anabranch_container_state::{Record, State};
 use anabranch_ledger::{Progress, Replicated, SpaceClass, Stopped};
 use anabranch_model::{ContainerId, Error, OwnerEpoch, QuotaTable, Result};
-use anabranch_platform::Env;
+use anabranch_platform::{Env, Priority};
 use anabranch_registry::Registry;
 use anabranch_registry::records::Salvage;
 use anabranch_storage::{CheckBudget, LongTerm};
@@ -54,6 +55,7 @@ pub use self::beat::Beat;
 pub use self::bulk_scheduler::BulkScheduler;
 use self::core::{Core, News};
 pub use self::flush_timer::FlushTimer;
+use self::inbox::Inbox;
 pub use self::read::Origin;
 use self::read::cache::Cache;
 use self::read::fetch::Fetches;
@@ -64,7 +66,7 @@ use self::tiering::foreign::ForeignObjects;
 use self::tiering::inventory::Inventory;
 pub use self::tiering::own_makers::ChoosePlace;
 use self::tiering::own_makers::OwnMakers;
-use self::tuning::{BLOCK_FETCHES, THROTTLED_PULL_TIME};
+use self::tuning::{BLOCK_FETCHES, SMALL_BYTES, THROTTLED_PULL_TIME};
 
 /// What a host gives each of its containers.
 #[derive(Clone)]
@@ -105,6 +107,7 @@ pub struct Container {
     tiering_scheduler: BulkScheduler,
     receive_batcher: Arc<ReceiveBatcher>,
     core: Mutex<Core>,
+    inbox: Inbox,
     /// Tells the driver that there may be something to do.
     work: Notify,
     is_closed: SetOnce<()>,
@@ -202,6 +205,7 @@ impl Container {
             ),
             foreign: ForeignObjects::default(),
             core: Mutex::new(core),
+            inbox: Inbox::default(),
             work: Notify::new(),
             is_closed: SetOnce::new(),
             held: Notify::new(),
@@ -262,7 +266,7 @@ impl Container {
                 self.env.spawn(scrub::scrub_objects(this())),
             ]
         });
-        let Err(stopped) = self.env.urgent().spawn(this().drive()).await;
+        let Err(stopped) = self.env.shard(Priority::Urgent).spawn(this().drive()).await;
         stopped
     }
 
@@ -270,7 +274,7 @@ impl Container {
         let mut progress = self.progress.clone();
         loop {
             let now = progress.borrow_and_update().clone();
-            let wake_at = self.core.lock().step(self.env.now(), &now, &self.cache);
+            let wake_at = self.core_after_inbox().step(self.env.now(), &now, &self.cache);
             now.stopped.map_or(Ok(()), Err)?;
             if self.core.lock().bypass.take_has_large_news() {
                 self.held.notify_one();
@@ -279,7 +283,11 @@ impl Container {
             let write_at = self.core.lock().plan_write(beat_at);
             if write_at.is_some_and(|at| at <= self.env.now()) {
                 self.receive_batcher.let_in().await;
-                self.receive_batcher.note_write(self.core.lock().write());
+                self.receive_batcher.note_write(self.core_after_inbox().write());
+                continue;
+            }
+            if self.inbox.note_wait(self.env.thread(), write_at.is_some()) {
+                tokio::task::yield_now().await;
                 continue;
             }
             let write_at = write_at.filter(|at| beat_at.is_none_or(|beat_at| *at < beat_at));
@@ -296,7 +304,8 @@ impl Container {
 
     /// Turns everyone away, for good.
     pub fn close(&self) {
-        self.core.lock().close();
+        self.inbox.close();
+        self.core_after_inbox().close();
         self.fetches.clear();
         self.is_closed.set(()).ok();
     }
@@ -308,7 +317,7 @@ impl Container {
 
     /// The core, unless its answers might be stale or never come.
     fn serving(&self) -> Result<MutexGuard<'_, Core>> {
-        Some(self.core.lock()).filter(|core| core.is_serving()).ok_or(Error::NotOwner(self.id))
+        Some(self.core_after_inbox()).filter(|core| core.is_serving()).ok_or(Error::NotOwner(self.id))
     }
 
     /// A halted container's state is empty, and its tasks run on for a moment. So whoever tells others of what it has
@@ -331,7 +340,27 @@ impl Container {
         if self.is_read_only && !matches!(pending.append.source, Source::Pulled { .. }) {
             return pending.slot.fail(Salvage::refusal());
         }
-        match self.core.lock().submit(pending, max_defer) {
+        let is_small_write = matches!(pending.append.source, Source::Writer(_))
+            && max_defer.is_zero()
+            && (pending.events.len() as u64) < SMALL_BYTES;
+        let posted = if is_small_write { self.inbox.post(pending, self.env.thread()) } else { Err(pending) };
+        match posted {
+            Ok(must_wake) => self.tell(must_wake.then_some(News::Work)),
+            Err(pending) => self.tell(self.core_after_inbox().submit(pending, max_defer)),
+        }
+    }
+
+    /// The core, once it has every append that has been submitted.
+    fn core_after_inbox(&self) -> MutexGuard<'_, Core> {
+        let mut core = self.core.lock();
+        for pending in self.inbox.take() {
+            self.tell(core.submit(pending, Duration::ZERO));
+        }
+        core
+    }
+
+    fn tell(&self, news: Option<News>) {
+        match news {
             Some(News::Work) => self.work.notify_one(),
             Some(News::Held) => self.held.notify_one(),
             Some(News::Closed) => {
@@ -344,7 +373,7 @@ impl Container {
 
     /// Whether the append's stream is closed, or has appends waiting. A closed one is opened, though the append is not taken.
     pub fn would_queue(&self, append: &Append) -> bool {
-        self.core.lock().would_queue(append)
+        self.core_after_inbox().would_queue(append)
     }
 
     pub fn has_backpressure_for(&self, append: &Append) -> bool {

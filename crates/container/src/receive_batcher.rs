@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_platform::{Env, Lull, Task};
+use anabranch_platform::{Env, Lull};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
@@ -24,18 +24,17 @@ pub struct ReceiveBatcher {
     /// `None` unless the host is busy.
     next_beat: Mutex<Option<Instant>>,
     has_beaten: Notify,
-    /// Ends once the main thread has been to the connections that the last look woke.
-    reading: Mutex<Option<Task>>,
 }
 
 impl ReceiveBatcher {
     pub fn new(env: &Env, period: Duration) -> Self {
         let (beat, busy_until) = (Arc::new(Beat::new(env, period)), env.now().into());
-        let (lull, got_busy, next_beat, has_beaten, reading) = Default::default();
-        Self { lull, beat, env: env.clone(), busy_until, got_busy, next_beat, has_beaten, reading }
+        let (lull, got_busy, next_beat, has_beaten) = Default::default();
+        Self { lull, beat, env: env.clone(), busy_until, got_busy, next_beat, has_beaten }
     }
 
     pub fn note_write(&self, appends: usize) {
+        self.beat.on_written(appends);
         if appends >= BUSY_APPENDS && self.beat.longest() >= SHORTEST_BEAT {
             *self.busy_until.lock() = self.env.now() + BUSY_FOR;
             self.got_busy.notify_one();
@@ -49,19 +48,13 @@ impl ReceiveBatcher {
 
     /// Lets in all that has been waiting, to go with a write. That may be one between two beats.
     pub async fn let_in(&self) {
-        self.look();
+        self.lull.look();
         tokio::task::yield_now().await;
-        let reading = self.reading.lock().take();
-        if let Some(reading) = reading {
-            self.env
-                .timeout(self.beat.longest() / self.beat.divisor() / READING_WAITS_PER_BEAT, reading)
-                .await;
-        }
-    }
-
-    fn look(&self) {
-        if self.lull.look() {
-            *self.reading.lock() = Some(self.env.spawn(tokio::task::yield_now()));
+        let limit = self.beat.longest() / self.beat.divisor() / READING_WAITS_PER_BEAT;
+        if let Some(all_read) = self.lull.all_read()
+            && self.env.timeout(limit, all_read).await.is_none()
+        {
+            self.lull.give_up_on_connections();
         }
     }
 
@@ -74,7 +67,7 @@ impl ReceiveBatcher {
             while self.env.now() < *self.busy_until.lock() {
                 beat.take(&self.env);
                 let next = beat.next().expect("it has been taken");
-                self.look();
+                self.lull.look();
                 self.announce(Some(next));
                 self.env.sleep_exactly_until(next).await;
             }

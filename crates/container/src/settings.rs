@@ -12,6 +12,8 @@ use crate::tuning::{MEMORY_BYTES_PER_SHADOW, MEMORY_BYTES_PER_WRITER, PROMPT_UPL
 pub struct Settings {
     /// How many containers it has when no host is down.
     pub containers: u32,
+    /// How many shards take its datagrams, and how many others serve its connections. Each container has two of its own.
+    pub shards: usize,
     /// The most that the process should use. The cache, the queues and the index each get a share.
     pub memory_bytes: u64,
     pub log: LogSettings,
@@ -62,6 +64,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             containers: 1,
+            shards: 2,
             kafka: None,
             memory_bytes: 4_000_000_000,
             log: LogSettings::default(),

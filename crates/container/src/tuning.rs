@@ -32,6 +32,13 @@ pub(crate) const MOST_UNREADABLE_REPORTED: usize = 64;
 
 // Batching writes.
 
+/// With so many appends in its inbox a container begins on them, and does not leave them all until its write is due.
+pub(crate) const INBOX_BATCH: usize = 128;
+/// It is many beats' worth. Beyond it, senders wait for the container's lock, and meet its queue's limits.
+pub(crate) const INBOX_BYTES: u64 = 4 << 20;
+/// So many appends in the longest beat take half of that to read, log and answer, and their writers wait for it all. A write
+/// to the log costs as much as a few dozen of them.
+pub(crate) const APPENDS_TO_HALVE_THE_BEAT: usize = 400;
 /// A stage's commit interval should hold this many beats, since an event waits for several on its way through the stage.
 pub(crate) const BEATS_PER_COMMIT: u32 = 8;
 /// A commit passes through hosts' main threads four times, so their naps add a millisecond to it. For a stage that commits
@@ -51,8 +58,8 @@ pub(crate) const BUSY_FOR: Duration = Duration::from_millis(500);
 /// Sockets are looked at this share of a beat early, so that no container writes first. Reading them takes longer than that,
 /// so the thread does not sleep in between.
 pub(crate) const SOCKET_LEADS_PER_BEAT: u32 = 200;
-/// A write waits this share of a beat for the main thread to read writers' connections, whose appends would miss it otherwise.
-pub(crate) const READING_WAITS_PER_BEAT: u32 = 8;
+/// A write waits up to this share of a beat for other shards to read writers' sockets, whose appends would miss it otherwise.
+pub(crate) const READING_WAITS_PER_BEAT: u32 = 4;
 
 // The window for transactions and pulls.
 

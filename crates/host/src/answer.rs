@@ -9,5 +9,5 @@ pub(crate) fn answer<C: Call>(
     responder: Responder<C>,
     work: impl Future<Output = Result<C::Reply>> + Send + 'static,
 ) {
-    env.spawn(async move { responder.finish(work.await) }).detach();
+    env.spawn_here(async move { responder.finish(work.await) }).detach();
 }

@@ -13,6 +13,10 @@ use anabranch_wire::calls::events::MAX_CALL_ITEMS;
 
 /// A flood of datagrams must not keep the thread. This is about a thousand, which is more than a busy host gets in a beat.
 pub const DATAGRAM_BATCHES_PER_TURN: usize = 32;
+/// A call that may follow a datagram first takes those from every shard's socket, but beyond a burst only this often. Thousands
+/// of such calls would otherwise keep all threads at those sockets. One that does overtake its datagram is sent again.
+pub const EARLY_LOOK_INTERVAL: Duration = Duration::from_micros(500);
+pub const EARLY_LOOKS_AT_ONCE: u32 = 64;
 /// So many answers to one client share a datagram. They take under half of one, and are lost together.
 pub const ANSWERS_PER_DATAGRAM: usize = 12;
 /// More of a sealed segment's successors would not fit in a datagram.

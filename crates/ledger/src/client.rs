@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anabranch_model::topology::MACHINES_PER_RESERVED;
 use anabranch_model::{Address, BootId, ClusterId, Error, Machine, NodeName, Result, Zone};
-use anabranch_platform::{Env, Task};
+use anabranch_platform::{Env, Priority, Task};
 use anabranch_registry::records::{ControllerRecord, LogServerRecord};
 use anabranch_registry::{Registry, WatchState};
 use anabranch_wire::calls::log_server::Identity;
@@ -89,7 +89,7 @@ impl LogClient {
         registration: OwnRegistration,
     ) -> Self {
         assert!([3, 5].contains(&settings.copies), "a ledger has 3 or 5 copies");
-        let urgent = env.urgent();
+        let urgent = env.shard(Priority::Urgent);
         let peer_settings = PeerSettings { cluster: Some(cluster), rpc_timeout: settings.rpc_timeout };
         let peers = |env| Arc::new(Peers::of_node(env, peer_settings, &registration));
         let (sender, roster) = watch::channel(Roster::default());

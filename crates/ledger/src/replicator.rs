@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anabranch_model::{LedgerNumber, Lsn, Result};
-use anabranch_platform::{Backoff, Task};
+use anabranch_platform::{Backoff, Priority, Task};
 use anabranch_registry::records::{Ledger, Member, stale_registry};
 use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::log_server::{Append, Stored};
@@ -26,7 +26,8 @@ pub(crate) fn start(log: &Arc<Shared>, ledger: &Ledger) -> Vec<Task> {
         first: ledger.first,
         member: member.clone(),
     };
-    ledger.members.iter().map(|member| log.client.env.urgent().spawn(feed(member).run())).collect()
+    let shard = log.client.env.shard(Priority::Urgent);
+    ledger.members.iter().map(|member| shard.spawn(feed(member).run())).collect()
 }
 
 struct Replicator {

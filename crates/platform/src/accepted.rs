@@ -11,18 +11,18 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
-use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::lull::Berth;
-use crate::{Damper, Lull, Socket};
+use crate::movable_socket::{MovableStream, Side};
+use crate::{Damper, Lull, Socket, threads};
 
 const LULLED_READ_BYTES: usize = 32 << 10;
 
 pub(crate) fn socket(stream: TcpStream) -> Socket {
     let shared = Shared {
-        watch: Watch::Runtime(stream),
+        watch: Watch::by_this_thread(stream),
         lull: None,
         has_more: false,
         has_just_read: false,
@@ -55,10 +55,16 @@ struct Shared {
 }
 
 enum Watch {
-    Runtime(TcpStream),
+    Runtime(MovableStream),
     Lull(std::net::TcpStream, Berth),
     /// Passing from one to the other failed.
     Closed,
+}
+
+impl Watch {
+    fn by_this_thread(stream: TcpStream) -> Self {
+        Self::Runtime(MovableStream::new(stream, Some(threads::index())))
+    }
 }
 
 impl Shared {
@@ -79,12 +85,12 @@ impl Shared {
                     }
                     Err(error) if error.kind() != WouldBlock => return Poll::Ready(Err(error.into())),
                     Err(_) if self.wants_lull() => {}
-                    Err(_) => return Pin::new(self.in_runtime()?).poll_read(cx, buf),
+                    Err(_) => return self.in_runtime(Side::Reader, cx)?.poll_read(cx, buf),
                 }
             }
             return Poll::Pending;
         }
-        let read = Pin::new(self.in_runtime()?).poll_read(cx, buf);
+        let read = self.in_runtime(Side::Reader, cx)?.poll_read(cx, buf);
         if read.is_pending() && self.wants_lull() && !self.is_write_waiting {
             self.go_to_lull()?;
             return self.poll_read(cx, buf);
@@ -99,7 +105,7 @@ impl Shared {
                 return Poll::Ready(written);
             }
         }
-        let stream = Pin::new(self.in_runtime()?);
+        let stream = self.in_runtime(Side::Writer, cx)?;
         let written = if let [only] = parts {
             stream.poll_write(cx, only)
         } else {
@@ -111,7 +117,7 @@ impl Shared {
 
     fn shut_down(&self) -> io::Result<()> {
         match &self.watch {
-            Watch::Runtime(stream) => SockRef::from(stream).shutdown(Shutdown::Write),
+            Watch::Runtime(stream) => stream.shut_down(),
             Watch::Lull(stream, _) => stream.shutdown(Shutdown::Write),
             Watch::Closed => Ok(()),
         }
@@ -130,15 +136,15 @@ impl Shared {
         Ok(())
     }
 
-    fn in_runtime(&mut self) -> io::Result<&mut TcpStream> {
+    fn in_runtime(&mut self, side: Side, cx: &Context<'_>) -> io::Result<Pin<&mut TcpStream>> {
         if matches!(self.watch, Watch::Lull(..))
             && let Watch::Lull(stream, berth) = self.take()
         {
             berth.leave(&stream);
-            self.watch = Watch::Runtime(TcpStream::from_std(stream)?);
+            self.watch = Watch::by_this_thread(TcpStream::from_std(stream)?);
         }
         match &mut self.watch {
-            Watch::Runtime(stream) => Ok(stream),
+            Watch::Runtime(stream) => stream.here(side, cx),
             Watch::Lull(..) | Watch::Closed => Err(io::ErrorKind::NotConnected.into()),
         }
     }

@@ -13,7 +13,10 @@ use futures::future::{BoxFuture, Either, select};
 use crate::confine::confine;
 use crate::handshakes::Handshakes;
 use crate::isolated::Isolated;
-use crate::{Caller, ClusterLevel, DatagramRole, DatagramSocket, Listener, Metrics, Socket, Task, TlsLayer};
+use crate::{
+    Caller, ClusterLevel, DatagramRole, DatagramSocket, Listener, Metrics, Priority, Shard, Socket, Task,
+    TlsLayer, threads,
+};
 
 /// As good as for ever. A span may come from a caller, and one that overflowed the clock would stop the node.
 const LONGEST_SLEEP: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
@@ -48,8 +51,9 @@ pub trait Platform: Send + Sync + 'static {
     fn spawn_ahead(&self, task: BoxFuture<'static, ()>) {
         self.spawn(task);
     }
-    fn spawn_urgent(&self, task: BoxFuture<'static, ()>) {
-        self.spawn(task);
+    /// `None` with one thread.
+    fn new_shard(&self, _: Priority) -> Option<Arc<dyn Shard>> {
+        None
     }
     fn random(&self) -> u64;
     fn secret(&self) -> u64;
@@ -70,7 +74,7 @@ pub struct Env {
     tls_layer: Option<Arc<dyn TlsLayer>>,
     pub(crate) handshakes: Arc<Handshakes>,
     level: Arc<ClusterLevel>,
-    is_urgent: bool,
+    shard: Option<Arc<dyn Shard>>,
 }
 
 impl Env {
@@ -81,7 +85,7 @@ impl Env {
             tls_layer: None,
             handshakes: Arc::default(),
             level: Arc::new(ClusterLevel::new(Build::THIS)),
-            is_urgent: false,
+            shard: None,
         }
     }
 
@@ -94,10 +98,21 @@ impl Env {
         )
     }
 
-    /// The same machine, whose tasks run on a thread that does no bulk work, if the process has one. They must be short.
+    /// The same machine, whose tasks are a new [`Shard`]. Those of the first `Env` stay on the main thread.
     #[must_use]
-    pub fn urgent(&self) -> Self {
-        Self { is_urgent: true, ..self.clone() }
+    pub fn shard(&self, priority: Priority) -> Self {
+        Self { shard: self.platform.new_shard(priority), ..self.clone() }
+    }
+
+    /// Another shard of the same priority, if this is one.
+    #[must_use]
+    pub fn sibling(&self) -> Self {
+        self.shard.as_ref().map_or_else(|| self.clone(), |shard| self.shard(shard.priority()))
+    }
+
+    /// Which of the threads for shards is calling. It is under [`MOST_THREADS`](crate::MOST_THREADS), and 0 for any other.
+    pub fn thread(&self) -> usize {
+        threads::index()
     }
 
     /// The same, but what it counts is among the other's metrics.
@@ -140,19 +155,19 @@ impl Env {
         self.platform.wall_clock()
     }
 
-    /// What the calling thread has used, or the whole process if that has an [urgent](Self::urgent) thread.
+    /// What the calling thread has used, or the whole process if that has several threads for its shards.
     /// Work takes none in the simulator.
     pub fn cpu_time(&self) -> Duration {
         self.platform.cpu_time()
     }
 
-    /// The longest that the main or the urgent thread has now gone without rest. It is zero unless the runtime
-    /// [says](crate::MAIN_THREAD).
+    /// How long the calling thread has now gone without rest, or all that bulk work could use if that is longer. It is zero
+    /// unless the runtime [says](crate::nap::when_busy).
     pub fn awake_for(&self) -> Duration {
         self.platform.awake_for()
     }
 
-    /// Says that the node is serving work to which half a millisecond matters. For a while, its main thread then lets
+    /// Says that the node is serving work to which half a millisecond matters. For a while, its threads then let
     /// nothing pile up to save wake-ups.
     pub fn forgo_naps(&self) {
         self.platform.forgo_naps();
@@ -206,11 +221,23 @@ impl Env {
     }
 
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
+        self.spawn_in(self.shard.clone(), work)
+    }
+
+    /// As [`Env::spawn`], but in the calling task's shard.
+    pub fn spawn_here<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
+        self.spawn_in(threads::current_shard(), work)
+    }
+
+    fn spawn_in<T: Send + 'static>(
+        &self,
+        shard: Option<Arc<dyn Shard>>,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
         let (task, run) = Task::wrap(work);
-        if self.is_urgent {
-            self.platform.spawn_urgent(run)
-        } else {
-            self.platform.spawn(run)
+        match shard {
+            Some(shard) => shard.spawn(run),
+            None => self.platform.spawn(run),
         }
         task
     }

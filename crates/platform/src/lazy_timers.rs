@@ -1,4 +1,4 @@
-//! Timers that do not wake the main thread if something else soon will.
+//! Timers that do not wake a thread if something else soon will.
 //!
 //! Waking a thread costs more than most of the work that a timer begins. So a lazy timer that is due waits until the
 //! thread has done its other work and is about to sleep. On a busy host that is just after a write to the log or after its
@@ -11,14 +11,16 @@ use futures::future::{BoxFuture, select};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::threads::{self, MOST_THREADS};
+
 /// A busy host wakes at least this often.
 const LONGEST_SLACK: Duration = Duration::from_millis(10);
 /// No sleep grows by more than one part in this many.
 const SLACK_SHARE: u32 = 4;
 
-pub static LAZY_TIMERS: LazyTimers = LazyTimers::new();
+static OF_THREADS: [LazyTimers; MOST_THREADS] = [const { LazyTimers::new() }; _];
 
-pub struct LazyTimers(Mutex<State>);
+pub(crate) struct LazyTimers(Mutex<State>);
 
 struct State {
     /// By deadline, and then in the order in which they were set.
@@ -34,6 +36,10 @@ pub(crate) fn slack(span: Duration) -> Duration {
 impl LazyTimers {
     const fn new() -> Self {
         Self(Mutex::new(State { timers: BTreeMap::new(), set: 0 }))
+    }
+
+    pub fn of_this_thread() -> &'static Self {
+        &OF_THREADS[threads::index()]
     }
 
     /// Call it when the thread is about to sleep. Gives whether any task has been woken.

@@ -1,4 +1,4 @@
-//! A connection that is watched by the runtime of the thread that uses it, so that it can follow an urgent task.
+//! A connection that is watched by the runtime of the thread that uses it, so that it can follow its shard.
 
 use std::io::{self, IoSlice};
 use std::net::Shutdown;
@@ -11,30 +11,54 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::{Socket, urgent_thread};
+use crate::{Socket, threads};
 
 pub(crate) fn socket(stream: TcpStream) -> Socket {
-    let wakers = [(); 2].map(|()| Waker::noop().clone());
-    let shared = Arc::new(Mutex::new(Shared { stream: Some(stream), is_urgent: None, wakers }));
+    let shared = Arc::new(Mutex::new(MovableStream::new(stream, None)));
     Socket::new(Half(shared.clone(), Side::Reader), Half(shared, Side::Writer))
 }
 
-struct Shared {
+pub(crate) struct MovableStream {
     /// `None` once a move has failed.
     stream: Option<TcpStream>,
-    /// Whether the urgent thread watches it. That is not known at first, since its task may have moved while it connected.
-    is_urgent: Option<bool>,
+    /// The one that watches it. That is not known of one whose task may have moved while it connected.
+    thread: Option<usize>,
     /// For each side. The runtime forgets them when the socket leaves it.
     wakers: [Waker; 2],
 }
 
 #[derive(Clone, Copy)]
-enum Side {
+pub(crate) enum Side {
     Reader,
     Writer,
 }
 
-struct Half(Arc<Mutex<Shared>>, Side);
+impl MovableStream {
+    pub fn new(stream: TcpStream, thread: Option<usize>) -> Self {
+        Self { stream: Some(stream), thread, wakers: [(); 2].map(|()| Waker::noop().clone()) }
+    }
+
+    /// For a poll by the calling thread.
+    pub fn here(&mut self, side: Side, cx: &Context<'_>) -> io::Result<Pin<&mut TcpStream>> {
+        let Self { stream, thread, wakers } = self;
+        if thread.replace(threads::index()) != *thread {
+            wakers.iter().for_each(Waker::wake_by_ref);
+            *stream = stream.take().map(|stream| TcpStream::from_std(stream.into_std()?)).transpose()?;
+        }
+        wakers[side as usize].clone_from(cx.waker());
+        Ok(Pin::new(stream.as_mut().ok_or(io::ErrorKind::NotConnected)?))
+    }
+
+    pub fn shut_down(&self) -> io::Result<()> {
+        self.stream.as_ref().map_or(Ok(()), |stream| SockRef::from(stream).shutdown(Shutdown::Write))
+    }
+
+    pub fn into_std(self) -> io::Result<std::net::TcpStream> {
+        self.stream.ok_or(io::ErrorKind::NotConnected)?.into_std()
+    }
+}
+
+struct Half(Arc<Mutex<MovableStream>>, Side);
 
 impl Half {
     fn poll<T>(
@@ -42,13 +66,7 @@ impl Half {
         cx: &mut Context<'_>,
         poll: impl FnOnce(Pin<&mut TcpStream>, &mut Context<'_>) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
-        let Shared { stream, is_urgent, wakers } = &mut *self.0.lock();
-        if is_urgent.replace(urgent_thread::is_current()) != *is_urgent {
-            wakers.iter().for_each(Waker::wake_by_ref);
-            *stream = stream.take().map(|stream| TcpStream::from_std(stream.into_std()?)).transpose()?;
-        }
-        wakers[self.1 as usize].clone_from(cx.waker());
-        poll(Pin::new(stream.as_mut().ok_or(io::ErrorKind::NotConnected)?), cx)
+        poll(self.0.lock().here(self.1, cx)?, cx)
     }
 }
 
@@ -87,8 +105,8 @@ impl AsyncWrite for Half {
 /// Dropping the writer ends what the other side reads, as with any other socket.
 impl Drop for Half {
     fn drop(&mut self) {
-        if let (Side::Writer, Some(stream)) = (self.1, &self.0.lock().stream) {
-            SockRef::from(stream).shutdown(Shutdown::Write).ok();
+        if let Side::Writer = self.1 {
+            self.0.lock().shut_down().ok();
         }
     }
 }

@@ -79,6 +79,8 @@ pub trait DatagramSocket: Send + Sync {
 pub enum DatagramRole<'a> {
     /// At a [`Listener::address`].
     Serving(&'a Address),
+    /// The same, as one of so many sockets there. Each sender's datagrams usually come to the same one, but need not.
+    Sharing(&'a Address, usize),
     /// On any port from which this, and others like it, can be reached.
     Calling(SocketAddr),
 }

@@ -19,13 +19,14 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 
 use crate::alarm::Alarms;
-use crate::helper_threads::HelperThreads;
-use crate::lazy_timers::{self, LAZY_TIMERS};
+use crate::lazy_timers::{self, LazyTimers};
 use crate::real_datagrams::RealDatagramSocket;
 use crate::resolver::Resolver;
-use crate::urgent_thread::{self, UrgentThread};
-use crate::wakefulness::{MAIN_THREAD, URGENT_THREAD};
-use crate::{DatagramRole, DatagramSocket, Env, Listener, Platform, Socket, accepted, movable_socket};
+use crate::threads::{self, Threads};
+use crate::wakefulness::{NAPS, Wakefulness};
+use crate::{
+    DatagramRole, DatagramSocket, Env, Listener, Platform, Priority, Shard, Socket, accepted, movable_socket,
+};
 
 /// Room for every terminal of a failed host to arrive at once.
 const LISTEN_BACKLOG: u32 = 8192;
@@ -48,8 +49,7 @@ impl Env {
         Self::real_with_threads(NonZeroUsize::MIN).expect("no thread is started")
     }
 
-    /// The same, for a runtime of one thread. The second of `threads` runs the tasks of [`Env::urgent`], and any others
-    /// help the first while it is busy.
+    /// The same, for a runtime of one thread. Its [shards](Env::shard) spread over `threads` in all while they are busy.
     pub fn real_with_threads(threads: NonZeroUsize) -> io::Result<(Self, impl Future<Output = ()>)> {
         let mut seed = [0; 8];
         getrandom::fill(&mut seed).expect("the operating system gives random bytes");
@@ -57,8 +57,7 @@ impl Env {
         let (express, tasks) = mpsc::unbounded();
         let env = Self::new(Real {
             runtime: Handle::current(),
-            urgent: (threads.get() > 1).then(UrgentThread::start).transpose()?,
-            helpers: (threads.get() > 2).then(|| HelperThreads::start(threads.get() - 2)).transpose()?,
+            threads: (threads.get() > 1).then(|| Threads::start(threads.get())).transpose()?,
             express,
             rng,
             alarms: Alarms::default(),
@@ -70,8 +69,8 @@ impl Env {
 
 struct Real {
     runtime: Handle,
-    urgent: Option<Arc<UrgentThread>>,
-    helpers: Option<Arc<HelperThreads>>,
+    /// With the main thread's own shard.
+    threads: Option<(Arc<Threads>, Arc<dyn Shard>)>,
     express: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
     rng: Mutex<fastrand::Rng>,
     alarms: Alarms,
@@ -81,9 +80,9 @@ struct Real {
 impl Real {
     /// Those that wake the calling thread without another's help.
     fn timers(&self) -> (&Handle, &Alarms) {
-        match &self.urgent {
-            Some(urgent) if urgent_thread::is_current() => (&urgent.runtime, &urgent.alarms),
-            _ => (&self.runtime, &self.alarms),
+        match self.threads.as_ref().and_then(|(it, _)| it.all.get(threads::index())) {
+            Some(thread) => (&thread.runtime, &thread.alarms),
+            None => (&self.runtime, &self.alarms),
         }
     }
 }
@@ -99,19 +98,19 @@ impl Platform for Real {
     }
 
     fn cpu_time(&self) -> Duration {
-        if self.urgent.is_some() {
-            return urgent_thread::process_cpu_time();
+        if self.threads.is_some() {
+            return threads::process_cpu_time();
         }
         rustix::time::clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
     }
 
     fn awake_for(&self) -> Duration {
-        let now = self.now();
-        MAIN_THREAD.awake_for(now).max(URGENT_THREAD.awake_for(now))
+        let (now, for_bulk) = (self.now(), self.threads.as_ref().map_or(0, |(it, _)| it.open_to_bulk_work()));
+        Wakefulness::of_this_thread().awake_for(now).max(Wakefulness::all_awake_for(for_bulk, now))
     }
 
     fn forgo_naps(&self) {
-        MAIN_THREAD.forgo_naps(self.now());
+        NAPS.forgo(self.now());
     }
 
     fn descriptor_limit(&self) -> Option<u64> {
@@ -125,7 +124,7 @@ impl Platform for Real {
 
     fn sleep_lazily_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         let slack = lazy_timers::slack(deadline.saturating_duration_since(self.now()));
-        LAZY_TIMERS.sleep(deadline, self.sleep_until(deadline + slack))
+        LazyTimers::of_this_thread().sleep(deadline, self.sleep_until(deadline + slack))
     }
 
     fn rough_deadline(&self, span: Duration) -> Instant {
@@ -144,17 +143,14 @@ impl Platform for Real {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        match &self.helpers {
-            Some(helpers) => self.runtime.spawn(helpers.help_with(task)),
-            None => self.runtime.spawn(task),
-        };
+        match &self.threads {
+            Some((_, main)) => main.clone().spawn(task),
+            None => _ = self.runtime.spawn(task),
+        }
     }
 
-    fn spawn_urgent(&self, task: BoxFuture<'static, ()>) {
-        match &self.urgent {
-            Some(urgent) => urgent.spawn(task),
-            None => self.spawn(task),
-        }
+    fn new_shard(&self, priority: Priority) -> Option<Arc<dyn Shard>> {
+        self.threads.as_ref().map(|(threads, _)| threads.new_shard(priority))
     }
 
     fn spawn_ahead(&self, task: BoxFuture<'static, ()>) {
@@ -179,7 +175,7 @@ impl Platform for Real {
 
     async fn connect(&self, address: &Address) -> io::Result<Socket> {
         let stream = tuned(connect(self.resolver.resolve(address).await?).await?)?;
-        if self.urgent.is_some() {
+        if self.threads.is_some() {
             return Ok(movable_socket::socket(stream));
         }
         let (reader, writer) = stream.into_split();

@@ -15,7 +15,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use crate::{DatagramRole, DatagramSocket, OutgoingDatagrams, datagram_batches, urgent_thread};
+use crate::{DatagramRole, DatagramSocket, OutgoingDatagrams, datagram_batches, threads};
 
 /// A few thousand datagrams, as the kernel counts them.
 const SERVER_BUFFER_BYTES: usize = 8 << 20;
@@ -30,8 +30,10 @@ pub(crate) struct RealDatagramSocket {
 impl RealDatagramSocket {
     pub fn open(purpose: DatagramRole<'_>) -> io::Result<Self> {
         let sockets = match purpose {
-            DatagramRole::Serving(address) => {
-                sharing_a_port(address.as_str().parse().map_err(io::Error::other)?, SERVER_BUFFER_BYTES)?
+            DatagramRole::Serving(address) => return Self::open(DatagramRole::Sharing(address, 1)),
+            DatagramRole::Sharing(address, ways) => {
+                let address = address.as_str().parse().map_err(io::Error::other)?;
+                sharing_a_port(address, SERVER_BUFFER_BYTES, MOST_SOCKETS.div_ceil(ways))?
             }
             DatagramRole::Calling(SocketAddr::V4(_)) => vec![UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?],
             DatagramRole::Calling(SocketAddr::V6(_)) => vec![UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))?],
@@ -45,9 +47,9 @@ impl RealDatagramSocket {
     }
 }
 
-fn sharing_a_port(mut address: SocketAddr, buffer_bytes: usize) -> io::Result<Vec<UdpSocket>> {
+fn sharing_a_port(mut address: SocketAddr, buffer_bytes: usize, most: usize) -> io::Result<Vec<UdpSocket>> {
     let (mut sockets, mut granted_bytes) = (Vec::new(), 0);
-    while granted_bytes < buffer_bytes && sockets.len() < MOST_SOCKETS {
+    while granted_bytes < buffer_bytes && sockets.len() < most {
         let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         socket.set_reuse_port(true)?;
         socket.set_recv_buffer_size(buffer_bytes)?;
@@ -96,13 +98,13 @@ impl DatagramSocket for RealDatagramSocket {
     }
 
     fn arrivals(&self) -> io::Result<BoxStream<'static, ()>> {
-        let (sockets, mut is_urgent) = (self.sockets.clone(), urgent_thread::is_current());
+        let (sockets, mut thread) = (self.sockets.clone(), threads::index());
         let mut watched = watch(&sockets)?;
         let arrivals = stream::poll_fn(move |cx| {
-            if is_urgent != urgent_thread::is_current()
+            if thread != threads::index()
                 && let Ok(moved) = watch(&sockets)
             {
-                (watched, is_urgent) = (moved, !is_urgent);
+                (watched, thread) = (moved, threads::index());
             }
             let mut arrival = Poll::Pending;
             for socket in &watched {
@@ -126,7 +128,7 @@ mod tests {
     #[tokio::test]
     async fn a_batch_arrives_whole_but_for_a_datagram_that_the_kernel_refuses() {
         let open = || {
-            let sockets = sharing_a_port((Ipv4Addr::LOCALHOST, 0).into(), 1 << 30).unwrap();
+            let sockets = sharing_a_port((Ipv4Addr::LOCALHOST, 0).into(), 1 << 30, MOST_SOCKETS).unwrap();
             (sockets[0].local_addr().unwrap(), RealDatagramSocket::on(sockets).unwrap())
         };
         let ([(from, sender), (to, receiver)], mut batch) = ([open(), open()], OutgoingDatagrams::default());
@@ -147,7 +149,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_port_that_needs_many_sockets_hears_every_caller_and_answers_it() {
-        let sockets = sharing_a_port((Ipv4Addr::LOCALHOST, 0).into(), 1 << 30).unwrap();
+        let sockets = sharing_a_port((Ipv4Addr::LOCALHOST, 0).into(), 1 << 30, MOST_SOCKETS).unwrap();
         let (address, server) = (sockets[0].local_addr().unwrap(), RealDatagramSocket::on(sockets).unwrap());
         let callers = [(); 50].map(|()| RealDatagramSocket::open(DatagramRole::Calling(address)).unwrap());
         (0..).zip(&callers).for_each(|(number, caller)| caller.send(address, &[number]));

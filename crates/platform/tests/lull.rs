@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_platform::{Env, Lull, Socket};
+use anabranch_platform::{Env, Lull, LullReader, Socket};
 use futures::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -38,7 +38,7 @@ async fn keep_looking<T>(env: &Env, lull: &Lull, work: impl Future<Output = T>) 
     loop {
         match env.timeout(Duration::from_millis(1), &mut work).await {
             Some(output) => return output,
-            None => _ = lull.look(),
+            None => lull.look(),
         }
     }
 }
@@ -139,4 +139,33 @@ async fn dropping_the_writer_closes_only_that_direction() {
     let end = env.timeout(Duration::from_secs(60), client.reader.read(&mut [0])).await;
     assert_eq!(end.expect("the socket is still open").unwrap(), 0);
     assert_eq!(keep_looking(&env, &lull, reader.read_u8()).await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn a_look_is_over_once_every_reader_that_it_woke_is_waiting_again_or_gone() {
+    let lull = Arc::new(Lull::default());
+    lull.begin();
+    let [mut first, mut second, _never_waiting] = [(); 3].map(|()| LullReader::new(&lull));
+    let looks = [first.next_look().unwrap(), second.next_look().unwrap()];
+    assert!(lull.all_read().is_none());
+    lull.look();
+    let mut all_read = pin!(lull.all_read().unwrap());
+    futures::future::join_all(looks).await;
+    let _next = first.next_look();
+    assert!(all_read.as_mut().now_or_never().is_none());
+    drop(second);
+    assert!(all_read.now_or_never().is_some() && lull.all_read().is_none());
+}
+
+#[tokio::test]
+async fn a_connection_that_stops_reading_holds_up_only_one_look() {
+    let Pair { env, lull, mut server, client: _client } = Pair::lulled().await;
+    while lull.all_read().is_none() {
+        env.sleep(Duration::from_millis(1)).await;
+        lull.look();
+    }
+    lull.give_up_on_connections();
+    lull.look();
+    assert!(lull.all_read().is_none());
+    assert_eq!(server.reader.read_u8().await.unwrap(), 1);
 }

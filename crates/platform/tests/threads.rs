@@ -1,23 +1,21 @@
-//! A process with more than one thread: urgent tasks pass a blocked main thread, and helpers share its work.
+//! A process with several threads: busy shards leave the main thread with their sockets and timers, and come back.
 #![expect(clippy::disallowed_methods, reason = "these are real threads")]
 
+use std::collections::HashSet;
 use std::io::{Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::thread::{ThreadId, current};
 use std::time::{Duration, Instant};
 
-use anabranch_platform::{Env, MAIN_THREAD};
+use anabranch_platform::{Env, Priority, Socket, Task};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::task::spawn_blocking;
+use tokio::task::{spawn_blocking, yield_now};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(60);
-
-/// Each test depends on how busy the whole process is.
-static ALONE: Mutex<()> = Mutex::new(());
 
 fn run(threads: usize, test: impl AsyncFnOnce(Env)) {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
@@ -31,75 +29,84 @@ fn work_for(span: Duration) {
     while Instant::now() < until {}
 }
 
+fn keep_busy(env: &Env) -> Task {
+    env.spawn(async {
+        loop {
+            work_for(MILLISECOND);
+            yield_now().await;
+        }
+    })
+}
+
+/// Answers each byte with whether it is away from `main`, after a sleep of each kind.
+async fn tell_whereabouts(env: Env, mut socket: Socket, main: ThreadId) {
+    while socket.reader.read_u8().await.is_ok() {
+        env.sleep(MILLISECOND).await;
+        env.sleep_lazily(MILLISECOND).await;
+        env.sleep_exactly_until(env.now() + MILLISECOND).await;
+        socket.writer.write_u8((current().id() != main).into()).await.unwrap();
+    }
+}
+
+async fn leaves_and_comes_back(env: Env, socket: Socket, mut other_end: TcpStream) {
+    let _task = env.shard(Priority::Urgent).spawn(tell_whereabouts(env.clone(), socket, current().id()));
+    other_end.set_read_timeout(Some(GIVEN_UP_AFTER)).unwrap();
+    let mut is_away = move || {
+        let mut answer = [0];
+        other_end.write_all(&[0]).and_then(|()| other_end.read_exact(&mut answer)).unwrap();
+        answer == [1]
+    };
+    let load = keep_busy(&env);
+    let await_leaving = move || {
+        while !is_away() {}
+        is_away
+    };
+    let mut is_away = spawn_blocking(await_leaving).await.unwrap();
+    assert!(is_away(), "this blocks the main thread");
+    drop(load);
+    spawn_blocking(move || while is_away() {}).await.unwrap();
+}
+
 #[test]
-fn an_urgent_task_leaves_a_busy_main_thread_with_its_socket_and_timers_and_comes_back() {
-    let _alone = ALONE.lock();
+fn an_urgent_shard_leaves_a_busy_main_thread_with_its_socket_and_timers_and_comes_back() {
     run(2, async |env| {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut socket =
-            env.connect(&listener.local_addr().unwrap().to_string().parse().unwrap()).await.unwrap();
-        let (mut other_end, main, clock) =
-            (listener.accept().unwrap().0, std::thread::current().id(), env.clone());
-        let _echo = env.urgent().spawn(async move {
-            while socket.reader.read_u8().await.is_ok() {
-                clock.sleep(MILLISECOND).await;
-                clock.sleep_exactly_until(clock.now() + MILLISECOND).await;
-                socket.writer.write_u8((std::thread::current().id() != main).into()).await.unwrap();
-            }
-        });
-        other_end.set_read_timeout(Some(GIVEN_UP_AFTER)).unwrap();
-        let mut is_away = move || {
-            let mut answer = [0];
-            other_end.write_all(&[0]).and_then(|()| other_end.read_exact(&mut answer)).unwrap();
-            answer == [1]
-        };
-        // The hooks say that the main thread has had no rest for a second.
-        let long_ago = Instant::now() - 2000 * MILLISECOND;
-        env.sleep(MILLISECOND).await;
-        MAIN_THREAD.on_wait(long_ago);
-        MAIN_THREAD.on_wake(long_ago + 1000 * MILLISECOND);
-        let (has_left, mut is_away) = spawn_blocking(move || (is_away(), is_away)).await.unwrap();
-        assert!(has_left && is_away(), "this blocks the main thread");
-        MAIN_THREAD.on_wait(long_ago);
-        spawn_blocking(move || while is_away() {}).await.unwrap();
+        let socket = env.connect(&listener.local_addr().unwrap().to_string().parse().unwrap()).await.unwrap();
+        leaves_and_comes_back(env, socket, listener.accept().unwrap().0).await;
     });
 }
 
 #[test]
-fn busy_tasks_spread_over_no_more_threads_than_are_allowed_and_miss_no_wake_up() {
-    let _alone = ALONE.lock();
+fn an_accepted_socket_follows_its_shard_too() {
+    run(2, async |env| {
+        let mut listener = env.listen(&"127.0.0.1:0".parse().unwrap()).await.unwrap();
+        let other_end = TcpStream::connect(listener.address().as_str()).unwrap();
+        leaves_and_comes_back(env, listener.accept().await.unwrap(), other_end).await;
+    });
+}
+
+#[test]
+fn busy_shards_spread_over_no_more_threads_than_there_are_and_miss_no_wake_up() {
     run(4, async |env| {
-        let (main, running) = (std::thread::current().id(), Arc::new(AtomicUsize::new(0)));
-        let busy_task = |_| {
-            let (clock, running) = (env.clone(), running.clone());
-            env.spawn(async move {
-                let (mut helped_polls, mut most_at_once) = (0, 0);
-                while helped_polls < 60 {
-                    most_at_once = most_at_once.max(running.fetch_add(1, SeqCst) + 1);
+        let used = Arc::new(Mutex::new(HashSet::new()));
+        let busy_shard = |priority| {
+            let (env, used) = (env.clone(), used.clone());
+            env.shard(priority).spawn(async move {
+                let mut polls_since_spread = 0;
+                for poll in 0.. {
                     work_for(MILLISECOND / 2);
-                    running.fetch_sub(1, SeqCst);
-                    helped_polls += usize::from(std::thread::current().id() != main);
-                    // A wake-up comes during the poll, just as it ends, or well after it.
-                    match helped_polls % 3 {
-                        0 => tokio::task::yield_now().await,
-                        1 => clock.urgent().spawn(async {}).await,
-                        _ => clock.spawn(tokio::task::yield_now()).await,
+                    used.lock().insert(current().id());
+                    polls_since_spread += usize::from(used.lock().len() > 1);
+                    match poll % 3 {
+                        _ if polls_since_spread == 100 => break,
+                        0 => yield_now().await,
+                        1 => env.spawn(async {}).await,
+                        _ => env.spawn_here(yield_now()).await,
                     }
                 }
-                most_at_once
             })
         };
-        // It keeps the process busy until the last of the others has had its share of help.
-        let _load = env.spawn({
-            let running = running.clone();
-            async move {
-                while running.fetch_add(1, SeqCst) < usize::MAX {
-                    work_for(MILLISECOND);
-                    running.fetch_sub(1, SeqCst);
-                    tokio::task::yield_now().await;
-                }
-            }
-        });
-        assert!(join_all((0..6).map(busy_task)).await.into_iter().all(|most_at_once| most_at_once <= 3));
+        join_all([Priority::Bulk, Priority::Urgent].repeat(4).into_iter().map(busy_shard)).await;
+        assert!(used.lock().len() <= 4);
     });
 }

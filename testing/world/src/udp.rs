@@ -24,9 +24,16 @@ const LONGEST_STRAGGLE: Micros = 10_000_000;
 /// What has arrived at a port, or is on its way.
 #[derive(Default)]
 pub(crate) struct Mail {
+    /// One for each socket that shares the port.
+    queues: Vec<Queue>,
+    open_sockets: usize,
+    sent: u64,
+}
+
+#[derive(Default)]
+struct Queue {
     /// By when each arrives, and in the order of sending.
     datagrams: BTreeMap<(Micros, u64), (SocketAddr, Vec<u8>)>,
-    sent: u64,
     watcher: Option<Waker>,
 }
 
@@ -75,14 +82,18 @@ pub(crate) fn open(
     if !state.is_alive(process) {
         return Err(dead_process());
     }
-    let wanted = match purpose {
-        DatagramRole::Serving(address) => split(address).1,
-        DatagramRole::Calling(_) => 0,
+    let (wanted, ways) = match purpose {
+        DatagramRole::Serving(address) => (split(address).1, 1),
+        DatagramRole::Sharing(address, ways) => (split(address).1, ways),
+        DatagramRole::Calling(_) => (0, 1),
     };
-    let port = free_port(&state.network.mail, process.node, wanted)?;
+    let is_shared = state.network.mail.get(&(process.node, wanted)).is_some_and(|it| it.queues.len() < ways);
+    let port = if is_shared { wanted } else { free_port(&state.network.mail, process.node, wanted)? };
     let _descriptor = state.take_descriptor(process.node)?;
-    state.network.mail.insert((process.node, port), Mail::default());
-    Ok(Box::new(Simulated { world: world.clone(), process, port, _descriptor }))
+    let mail = state.network.mail.entry((process.node, port)).or_default();
+    mail.queues.push(Queue::default());
+    mail.open_sockets += 1;
+    Ok(Box::new(Simulated { world: world.clone(), process, port, queue: mail.queues.len() - 1, _descriptor }))
 }
 
 impl State {
@@ -104,7 +115,10 @@ impl State {
         let Self { network, clock, rng, .. } = self;
         let conditions = &network.conditions;
         let Some(mail) = network.mail.get_mut(&(node, to.port())) else { return };
-        if network.cuts.contains(&(from, node)) || mail.datagrams.len() >= CAPACITY {
+        // A second copy comes to another socket, as it might by another way through a NAT.
+        let ways = mail.queues.len();
+        let queue_of = |copy| (from.0 + usize::from(from_port) + copy as usize) % ways;
+        if network.cuts.contains(&(from, node)) || mail.queues[queue_of(0)].datagrams.len() >= CAPACITY {
             return;
         }
         let impairment = network.impairments.get(&(from, node));
@@ -116,8 +130,9 @@ impl State {
             let straggling = copy * (rng.u64(..=LONGEST_STRAGGLE) >> rng.u32(..12));
             let arrives = clock.now + conditions.delay(rng) + queueing + extra + straggling;
             mail.sent += 1;
-            mail.datagrams.insert((arrives, mail.sent), (endpoint(from, from_port), datagram.to_vec()));
-            mail.watcher.iter().for_each(|watcher| _ = clock.wake_at(arrives, watcher.clone()));
+            let queue = &mut mail.queues[queue_of(copy)];
+            queue.datagrams.insert((arrives, mail.sent), (endpoint(from, from_port), datagram.to_vec()));
+            queue.watcher.iter().for_each(|watcher| _ = clock.wake_at(arrives, watcher.clone()));
         }
         self.record(xxh3_64(datagram));
     }
@@ -132,6 +147,7 @@ struct Simulated {
     world: World,
     process: Process,
     port: u16,
+    queue: usize,
     _descriptor: Descriptor,
 }
 
@@ -146,7 +162,7 @@ impl DatagramSocket for Simulated {
     fn take(&self, room: &mut [u8]) -> Option<(usize, SocketAddr)> {
         let mut state = self.world.state();
         let now = state.clock.now;
-        let first = state.mail(self.process, self.port)?.datagrams.first_entry()?;
+        let first = state.mail(self.process, self.port)?.queues[self.queue].datagrams.first_entry()?;
         let (from, datagram) = (first.key().0 <= now).then(|| first.remove())?;
         let bytes = datagram.len().min(room.len());
         room[..bytes].copy_from_slice(&datagram[..bytes]);
@@ -154,13 +170,14 @@ impl DatagramSocket for Simulated {
     }
 
     fn arrivals(&self) -> io::Result<BoxStream<'static, ()>> {
-        let (world, process, port) = (self.world.clone(), self.process, self.port);
+        let (world, process, port, queue) = (self.world.clone(), self.process, self.port, self.queue);
         let arrivals = stream::poll_fn(move |cx| {
             let mut state = world.state();
             let now = state.clock.now;
             let Some(mail) = state.mail(process, port) else { return Poll::Pending };
-            mail.watcher = Some(cx.waker().clone());
-            match mail.datagrams.first_key_value() {
+            let queue = &mut mail.queues[queue];
+            queue.watcher = Some(cx.waker().clone());
+            match queue.datagrams.first_key_value() {
                 Some((&(arrives, _), _)) if arrives <= now => return Poll::Ready(Some(())),
                 Some((&(arrives, _), _)) => _ = state.clock.wake_at(arrives, cx.waker().clone()),
                 None => {}
@@ -174,7 +191,9 @@ impl DatagramSocket for Simulated {
 impl Drop for Simulated {
     fn drop(&mut self) {
         let mut state = self.world.state();
-        if state.is_alive(self.process) {
+        let Some(mail) = state.mail(self.process, self.port) else { return };
+        mail.open_sockets -= 1;
+        if mail.open_sockets == 0 {
             state.network.mail.remove(&(self.process.node, self.port));
         }
     }

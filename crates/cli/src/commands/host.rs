@@ -20,8 +20,10 @@ const MIN_MEMORY_BYTES: u64 = 100_000_000;
 const AMPLE_MEMORY_BYTES: u64 = 500_000_000;
 /// The allocator keeps free memory for each thread, so a small host has few by default.
 const MEMORY_BYTES_PER_THREAD: u64 = 500_000_000;
-/// One thread schedules the others' work, and cannot keep more of them busy.
-const MOST_THREADS: u64 = 8;
+/// A host's containers could not keep more of them busy.
+const MOST_THREADS: u64 = 32;
+/// Each costs a look at its socket in every beat. Datagrams and connections have this many each, so they can fill those threads.
+const MOST_SHARDS: usize = 16;
 
 #[derive(Args)]
 pub struct Settings {
@@ -104,7 +106,8 @@ pub fn run(settings: &Settings) -> Result<()> {
         allocator::spare_memory();
     }
     let most_threads = (memory_bytes / MEMORY_BYTES_PER_THREAD).min(MOST_THREADS) as usize;
-    settings.node.run_on_cores(NonZeroUsize::new(most_threads).unwrap_or(NonZeroUsize::MIN), async |env| {
+    let most_threads = NonZeroUsize::new(most_threads).unwrap_or(NonZeroUsize::MIN);
+    settings.node.run_on_cores(most_threads, async |env, threads| {
         #[cfg(target_os = "linux")]
         if memory_bytes >= 2 * AMPLE_MEMORY_BYTES {
             use anabranch_platform::Timing::{Acknowledgement, TransactionWrite};
@@ -120,7 +123,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         crate::compactor::start(&node, settings.node.certs().cloned(), memory_bytes)?;
         let kafka =
             settings.kafka.start((&env, &registry), &settings.node, &node.address, memory_bytes).await?;
-        let chosen = anabranch_host::Settings { kafka, ..chosen };
+        let chosen = anabranch_host::Settings { kafka, shards: threads.min(MOST_SHARDS), ..chosen };
         announce(&listener.address());
         let host = anabranch_host::run(&env, node, registry.clone(), storage, listener, chosen);
         while_current(&registry, async { Ok(host.await?) }).await

@@ -164,7 +164,7 @@ impl Calls {
         if C::METHOD.service == EventsCall::NUMBER {
             self.node.count_request();
         }
-        self.env.spawn(work(self.service.clone(), request, responder)).detach();
+        self.env.spawn_here(work(self.service.clone(), request, responder)).detach();
     }
 }
 

@@ -40,6 +40,8 @@ pub(super) struct Request {
     /// `None` unless it is a write.
     pub container: Option<ContainerId>,
     pub segment: Option<SegmentId>,
+    /// What it is counted under until it is answered, if it has been accepted as a write.
+    pub accepted_as: Option<DatagramId>,
 }
 
 impl Request {
@@ -75,6 +77,8 @@ impl Sender {
 
 pub(super) enum Reply {
     Written(Written),
+    /// It must not be sent.
+    Withheld(Written),
     Held,
     NotHeld,
 }
@@ -86,12 +90,16 @@ pub(super) struct AnswerQueue {
 }
 
 impl AnswerQueue {
-    pub fn push(&self, request: Request, reply: Reply) {
+    /// Gives whether it was empty. The caller must then [wake](Self::wake) the sender.
+    #[must_use]
+    pub fn push(&self, request: Request, reply: Reply) -> bool {
         let mut ready = self.ready.lock();
         ready.push((request, reply));
-        if ready.len() == 1 {
-            self.has_any.notify_one();
-        }
+        ready.len() == 1
+    }
+
+    pub fn wake(&self) {
+        self.has_any.notify_one();
     }
 }
 
@@ -137,14 +145,16 @@ impl<'a> AnswerSender<'a> {
         }
     }
 
-    /// Waits until answers are ready, and sends them all.
-    pub async fn send_next(&mut self, queue: &AnswerQueue) {
+    /// Waits until answers are ready, shows them to `settle`, and sends them all.
+    pub async fn send_next(&mut self, queue: &AnswerQueue, settle: impl FnOnce(&[(Request, Reply)])) {
         queue.has_any.notified().await;
         let mut ready = std::mem::replace(&mut *queue.ready.lock(), std::mem::take(&mut self.spare_queue));
+        settle(&ready);
         ready.sort_by_cached_key(|(request, _)| (request.from.address.port(), request.from.address.ip()));
         let (now, mut replies) = (self.env.now(), ready.drain(..).peekable());
         while let Some((request, reply)) = replies.next() {
             match reply {
+                Reply::Withheld(_) => {}
                 Reply::Held => _ = self.send_alone(&request.from, &Datagram::Held(request.id)),
                 Reply::NotHeld => _ = self.send_alone(&request.from, &Datagram::NotHeld(request.id)),
                 Reply::Written(written) => {

@@ -6,29 +6,27 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use anabranch_container_state::Holdings;
 use anabranch_model::{Address, ClientId, ClusterId, Error, OwnerEpoch, Result};
-use anabranch_platform::{DatagramRole, DatagramSocket, Env, Lull};
+use anabranch_platform::{DatagramRole, DatagramSocket, Env, Lull, LullReader};
 use anabranch_wire::calls::events::{Append, Written};
-use anabranch_wire::datagram::{
-    Datagram, DatagramId, MAX_DATAGRAM_BYTES, REPEATS_IGNORED_FOR, are_named, is_rejection, suits,
-};
+use anabranch_wire::datagram::{Datagram, DatagramId, MAX_DATAGRAM_BYTES, are_named, is_rejection, suits};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use super::datagram_answers::{AnswerQueue, AnswerSender, Reply, Request, Sender};
 use super::latency::record_latency;
+use super::seen::{Ids, Novelty, Seen};
 use super::tickets::{Bearer, Tickets};
 use crate::node::NodeHandle;
 use crate::service::{Authorized, Batch, Caller, Relaying, Service, require_whole};
 use crate::tuning::{DATAGRAM_BATCHES_PER_TURN, PENDING_OVERHEAD_BYTES, SUCCESSORS_PER_ANSWER};
 
-/// Without security a client chooses these ids, so the hash has a random key. Nothing depends on their order.
-type Ids = ahash::AHashSet<DatagramId>;
-
+/// One shard's socket. The kernel chooses among them by the sender's address.
 pub(super) struct Datagrams {
     env: Env,
     node: NodeHandle,
@@ -37,11 +35,13 @@ pub(super) struct Datagrams {
     tickets: Option<Arc<Tickets>>,
     udp: Box<dyn DatagramSocket>,
     cluster: ClusterId,
-    seen: Mutex<Seen>,
+    seen: Arc<Seen>,
     unanswered: Mutex<Unanswered>,
     watches: Mutex<Unanswered>,
     taking: Mutex<()>,
     answers: AnswerQueue,
+    /// On which it last answered.
+    thread: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -58,10 +58,10 @@ impl Datagrams {
         node: &NodeHandle,
         service: &Arc<Service>,
         tickets: Option<Arc<Tickets>>,
+        seen: &Arc<Seen>,
     ) -> Option<Arc<Self>> {
-        let udp = env.open_datagram_socket(DatagramRole::Serving(address));
+        let udp = env.open_datagram_socket(DatagramRole::Sharing(address, node.settings().shards));
         let udp = udp.inspect_err(|error| tracing::warn!(%address, %error, "cannot take datagrams"));
-        let seen = Seen::new(env.now()).into();
         Some(Arc::new(Self {
             udp: udp.ok()?,
             env: env.clone(),
@@ -69,11 +69,12 @@ impl Datagrams {
             service: service.clone(),
             tickets,
             cluster: node.cluster(),
-            seen,
+            seen: seen.clone(),
             unanswered: Mutex::default(),
             watches: Mutex::default(),
             taking: Mutex::default(),
             answers: AnswerQueue::default(),
+            thread: AtomicUsize::default(),
         }))
     }
 
@@ -83,7 +84,7 @@ impl Datagrams {
 
     /// Takes datagrams as they come, or just before each write to the log while the host is busy.
     pub async fn serve(self: Arc<Self>, lull: Arc<Lull>) {
-        let mut arrivals = None;
+        let (mut arrivals, mut lull) = (None, LullReader::new(&lull));
         loop {
             while self.take_arrivals() {
                 tokio::task::yield_now().await;
@@ -133,8 +134,34 @@ impl Datagrams {
             &successors_of,
         );
         loop {
-            sender.send_next(&self.answers).await;
+            sender.send_next(&self.answers, |ready| self.settle(ready)).await;
         }
+    }
+
+    /// A container's thread has more to do than any, so it leaves this to the shard.
+    fn settle(&self, ready: &[(Request, Reply)]) {
+        self.thread.store(self.env.thread(), Relaxed);
+        let mut unanswered = self.unanswered.lock();
+        for (request, reply) in ready {
+            if let (Some(id), Reply::Written(written) | Reply::Withheld(written)) =
+                (request.accepted_as, reply)
+            {
+                record_latency(&self.env, written, request.arrived);
+                unanswered.remove(id, request.from.client());
+            }
+        }
+    }
+
+    fn reply(self: &Arc<Self>, request: Request, reply: Reply) {
+        if !self.answers.push(request, reply) {
+            return;
+        }
+        if self.env.thread() == self.thread.load(Relaxed) {
+            return self.answers.wake();
+        }
+        // Woken now, the sender would run beside the caller, and be woken again for every few of its answers.
+        let this = self.clone();
+        self.env.spawn_here(async move { this.answers.wake() }).detach();
     }
 
     fn take(self: &Arc<Self>, from: Sender, bytes: &[u8]) {
@@ -145,6 +172,7 @@ impl Datagrams {
             known_routes,
             container: None,
             segment: None,
+            accepted_as: None,
         };
         match Datagram::decode(bytes) {
             Ok((Datagram::Probe(id), events)) => self.write(request(from, id, u64::MAX), Vec::new(), events),
@@ -156,9 +184,9 @@ impl Datagrams {
             }
             Ok((Datagram::Enquiry(id), _)) if self.holds(from.own_id(id)) => {
                 self.env.count("datagram_held");
-                self.answers.push(request(from, id, u64::MAX), Reply::Held);
+                self.reply(request(from, id, u64::MAX), Reply::Held);
             }
-            Ok((Datagram::Enquiry(id), _)) => self.answers.push(request(from, id, u64::MAX), Reply::NotHeld),
+            Ok((Datagram::Enquiry(id), _)) => self.reply(request(from, id, u64::MAX), Reply::NotHeld),
             Ok((Datagram::WatchRoutes { id, cluster, known_routes, wait_ms }, _))
                 if self.cluster == cluster =>
             {
@@ -179,7 +207,7 @@ impl Datagrams {
             if this.node.routes().watch(&this.env, request.known_routes, wait_ms).await {
                 let stamp = this.env.wall_clock();
                 let nothing = Written { outcomes: Vec::new(), stamp, later_stamps: Vec::new() };
-                this.answers.push(request, Reply::Written(nothing));
+                this.reply(request, Reply::Written(nothing));
             }
             this.watches.lock().remove(own_id, client);
         };
@@ -193,10 +221,9 @@ impl Datagrams {
         if !self.has_room_for(&self.unanswered.lock().by_client, from) {
             self.env.count("datagram_turned_away");
             return self
-                .answers
-                .push(request, Reply::Written(self.service.refusal(appends.len(), Error::Throttled)));
+                .reply(request, Reply::Written(self.service.refusal(appends.len(), Error::Throttled)));
         }
-        let novelty = self.seen.lock().note(own_id, arrived);
+        let novelty = self.seen.note(own_id, arrived);
         let may_reject = match novelty {
             Novelty::First => true,
             Novelty::Unknown => appends.iter().all(|append| self.is_first_owner(append)),
@@ -210,11 +237,10 @@ impl Datagrams {
         let this = self.clone();
         let (count, is_named) = (appends.len(), are_named(&appends));
         let deliver = move |written: Written| {
-            record_latency(&this.env, &written, arrived);
-            if may_reject || !written.outcomes.iter().any(|outcome| is_rejection(outcome, is_named)) {
-                this.answers.push(request, Reply::Written(written));
-            }
-            this.unanswered.lock().remove(own_id, client);
+            let may_send =
+                may_reject || !written.outcomes.iter().any(|outcome| is_rejection(outcome, is_named));
+            let reply = if may_send { Reply::Written(written) } else { Reply::Withheld(written) };
+            this.reply(Request { accepted_as: Some(own_id), ..request }, reply);
         };
         let write = move |service: &Service, screened: Result<Authorized<Vec<Append>>>| match screened
             .and_then(|appends| Batch::new(appends, events))
@@ -239,8 +265,11 @@ impl Datagrams {
 
     /// In a secure cluster one client cannot take all the room, and so keep the others' datagrams out.
     fn has_room_for(&self, unanswered: &Holdings, from: &Sender) -> bool {
-        let most =
-            self.node.settings().queue_bytes() / (MAX_DATAGRAM_BYTES as u64 + PENDING_OVERHEAD_BYTES) + 1;
+        let settings = self.node.settings();
+        let most = settings.queue_bytes()
+            / settings.shards as u64
+            / (MAX_DATAGRAM_BYTES as u64 + PENDING_OVERHEAD_BYTES)
+            + 1;
         match from.bearer {
             Some(_) => !unanswered.has_its_share(from.client(), most),
             None => unanswered.total() < most,
@@ -262,55 +291,5 @@ impl Unanswered {
     fn remove(&mut self, id: DatagramId, client: ClientId) {
         self.ids.remove(&id);
         self.by_client.change(client, 1, 0);
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Novelty {
-    First,
-    Repeat,
-    /// The process that had this port a moment ago may have seen it.
-    Unknown,
-}
-
-/// The datagrams of the last [`REPEATS_IGNORED_FOR`], and some earlier ones.
-struct Seen {
-    newer: Ids,
-    newer_since: Instant,
-    /// `None` until this process has run for that long.
-    older: Option<Ids>,
-}
-
-impl Seen {
-    fn new(now: Instant) -> Self {
-        Self { newer: Ids::default(), newer_since: now, older: None }
-    }
-
-    fn note(&mut self, id: DatagramId, now: Instant) -> Novelty {
-        if now >= self.newer_since + REPEATS_IGNORED_FOR {
-            let next = Ids::with_capacity(self.newer.len());
-            (self.older, self.newer_since) = (Some(std::mem::replace(&mut self.newer, next)), now);
-        }
-        match (self.newer.insert(id), &self.older) {
-            (true, None) => Novelty::Unknown,
-            (true, Some(older)) if !older.contains(&id) => Novelty::First,
-            _ => Novelty::Repeat,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::Novelty::{First, Repeat, Unknown};
-    use super::*;
-
-    #[test]
-    #[expect(clippy::disallowed_methods, reason = "any instant will do")]
-    fn a_datagram_is_known_to_be_the_first_only_if_none_like_it_can_have_come_in_the_last_second() {
-        let start = Instant::now();
-        let mut seen = Seen::new(start);
-        let arrivals = [(1, 900), (1, 950), (2, 1000), (1, 1899), (2, 1999), (3, 2000), (3, 9000), (2, 9000)];
-        let novelties = arrivals.map(|(id, ms)| seen.note(DatagramId(id), start + Duration::from_millis(ms)));
-        assert_eq!(novelties, [Unknown, Repeat, First, Repeat, Repeat, First, Repeat, First]);
     }
 }

@@ -8,6 +8,7 @@ mod datagrams;
 mod gate;
 mod latency;
 mod refusals;
+mod seen;
 mod subscription;
 mod tickets;
 mod write;
@@ -16,7 +17,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use anabranch_model::Address;
-use anabranch_platform::{Env, Lull, Task};
+use anabranch_platform::{Env, Lull, Priority, Task, TokenBucket};
 use anabranch_wire::calls::backup::BackupCall;
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::events::EventsCall;
@@ -27,18 +28,20 @@ use futures::FutureExt;
 use self::calls::Calls;
 use self::datagrams::Datagrams;
 use self::gate::TokenGate;
+use self::seen::Seen;
 use self::tickets::Tickets;
 use self::write::Writes;
 use crate::node::NodeHandle;
 use crate::service::{Caller, Service};
+use crate::tuning::{EARLY_LOOK_INTERVAL, EARLY_LOOKS_AT_ONCE};
 
 pub(crate) struct FrontEnd {
     calls: Arc<Calls>,
-    _datagram_tasks: Option<[Task; 2]>,
+    _datagram_tasks: Vec<Task>,
 }
 
 impl FrontEnd {
-    /// Takes datagrams at `address` until it is dropped. A busy shard's sockets are read only as `lull` allows.
+    /// Takes datagrams at `address` until it is dropped. A busy host's sockets are read only as `lull` allows.
     pub fn start(
         env: &Env,
         node: &NodeHandle,
@@ -48,14 +51,20 @@ impl FrontEnd {
     ) -> Self {
         let tickets = |it| Arc::new(Tickets::new(env, it, node.recipient(), node.settings().max_tickets()));
         let tickets = node.credentials().cloned().map(tickets);
-        let datagrams = Datagrams::open(env, address, node, &service, tickets.clone());
-        let _datagram_tasks = datagrams.as_ref().map(|it| {
-            [
-                env.urgent().spawn(it.clone().serve(lull.clone())),
-                env.urgent().spawn(it.clone().send_answers()),
-            ]
-        });
-        let writes = Writes { env: env.clone(), service: service.clone(), lull: lull.clone(), datagrams };
+        let seen = Arc::new(Seen::new(env.now()));
+        let (mut datagrams, mut _datagram_tasks) = (Vec::new(), Vec::new());
+        for shard in (0..node.settings().shards).map(|_| env.shard(Priority::Urgent)) {
+            let Some(socket) = Datagrams::open(&shard, address, node, &service, tickets.clone(), &seen)
+            else {
+                break;
+            };
+            _datagram_tasks.push(shard.spawn(socket.clone().serve(lull.clone())));
+            _datagram_tasks.push(shard.spawn(socket.clone().send_answers()));
+            datagrams.push(socket);
+        }
+        let early_looks = TokenBucket::new(EARLY_LOOK_INTERVAL, EARLY_LOOKS_AT_ONCE).into();
+        let writes =
+            Writes { early_looks, env: env.clone(), service: service.clone(), lull: lull.clone(), datagrams };
         let calls = Arc::new(Calls { env: env.clone(), node: node.clone(), service, writes, tickets });
         Self { calls, _datagram_tasks }
     }

@@ -22,7 +22,7 @@ use anabranch_wire::encryption::{
     Ticket, TicketKey, TicketSerial,
 };
 use futures::FutureExt;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rustc_hash::FxHashMap;
 use siphasher::sip::SipHasher13;
 
@@ -37,7 +37,7 @@ pub(crate) struct Tickets {
     own: Recipient,
     /// For each master key.
     max_tickets: u64,
-    keys: Mutex<Keys>,
+    keys: RwLock<Keys>,
     answering: Arc<Secrets>,
 }
 
@@ -51,8 +51,9 @@ struct Keys {
 
 struct KeyInUse {
     deriver: KeyDeriver,
-    windows: FxHashMap<TicketSerial, ReplayWindow<REQUEST_WINDOW_WORDS>>,
-    windows_held: Holdings,
+    /// By serial, so that shards seldom wait for each other. A replay may come to any of them.
+    windows: [Mutex<FxHashMap<TicketSerial, ReplayWindow<REQUEST_WINDOW_WORDS>>>; 32],
+    windows_held: Mutex<Holdings>,
 }
 
 /// Who has sent a request, and what it takes to answer it.
@@ -113,7 +114,7 @@ impl Tickets {
             log: AccessLog::new(env),
             own,
             max_tickets,
-            keys: Mutex::default(),
+            keys: RwLock::default(),
             answering,
         }
     }
@@ -121,7 +122,7 @@ impl Tickets {
     /// They must be no older than the last, or a key could come back without its replay windows.
     pub fn set_keys(&self, master_keys: &MasterKeys) {
         self.credentials.gossip().retire_master_keys(master_keys.oldest());
-        let keys = &mut *self.keys.lock();
+        let keys = &mut *self.keys.write();
         (keys.issuing, keys.ticket_lifetime) = (master_keys.issuing(), master_keys.interval);
         let oldest = self.drop_retired(keys);
         for (number, key) in master_keys.iter().filter(|(number, _)| *number >= oldest) {
@@ -135,12 +136,14 @@ impl Tickets {
     }
 
     /// A host that cannot hear the controller learns from other nodes which keys are retired.
-    fn current_keys(&self) -> MutexGuard<'_, Keys> {
-        let mut keys = self.keys.lock();
-        if keys.oldest < self.credentials.gossip().oldest_master_key() {
-            self.drop_retired(&mut keys);
+    fn current_keys(&self) -> RwLockReadGuard<'_, Keys> {
+        let keys = self.keys.read();
+        if keys.oldest >= self.credentials.gossip().oldest_master_key() {
+            return keys;
         }
-        keys
+        drop(keys);
+        self.drop_retired(&mut self.keys.write());
+        self.keys.read()
     }
 
     /// Returns the number of the oldest key that is not retired.
@@ -173,12 +176,12 @@ impl Tickets {
     fn validate<'a>(&self, packet: &'a mut [u8]) -> Result<(Bearer, &'a [u8]), Rejection> {
         let header = RequestHeader::peek(packet).ok_or(Rejection::Forged)?;
         let RequestHeader { ticket, recipient, number } = header;
-        let Keys { in_use, oldest, .. } = &mut *self.current_keys();
+        let Keys { in_use, oldest, .. } = &*self.current_keys();
         if in_use.is_empty() && ticket.master_key >= *oldest {
             return Err(Rejection::TooEarly);
         }
         let no_key = if ticket.master_key < *oldest { Rejection::Expired } else { Rejection::Forged };
-        let master_key = in_use.get_mut(&ticket.master_key).ok_or(no_key)?;
+        let master_key = in_use.get(&ticket.master_key).ok_or(no_key)?;
         let key = master_key.deriver.key_of(&ticket);
         let datagram = key.cipher().decrypt_request(&header, packet).ok_or(Rejection::Forged)?;
 
@@ -193,11 +196,7 @@ impl Tickets {
         if !recipient.has_address_of(self.own) {
             return Err(Rejection::Replayed);
         }
-        let is_first = match master_key.windows.get_mut(&ticket.serial) {
-            Some(window) => window.accept(number),
-            None => self.add_window(master_key, caller.client, ticket.serial)?.accept(number),
-        };
-        if !is_first {
+        if !self.is_first(master_key, caller.client, ticket.serial, number)? {
             return Err(Rejection::Replayed);
         }
         let is_for_earlier_boot = recipient != self.own;
@@ -266,19 +265,25 @@ impl Tickets {
         screened
     }
 
-    /// None is ever evicted to make room, since its ticket's packets could then be replayed.
-    fn add_window<'a>(
+    /// No window is ever evicted to make room, since its ticket's packets could then be replayed.
+    fn is_first(
         &self,
-        KeyInUse { windows, windows_held, .. }: &'a mut KeyInUse,
+        KeyInUse { windows, windows_held, .. }: &KeyInUse,
         client: ClientId,
         serial: TicketSerial,
-    ) -> Result<&'a mut ReplayWindow<REQUEST_WINDOW_WORDS>, Rejection> {
+        number: u64,
+    ) -> Result<bool, Rejection> {
+        let mut windows = windows[serial.0 as usize % windows.len()].lock();
+        if let Some(window) = windows.get_mut(&serial) {
+            return Ok(window.accept(number));
+        }
         let quota = self.credentials.connection_quota(client).saturating_mul(TICKETS_PER_CONNECTION);
-        if windows_held.of(client) >= quota || windows_held.has_its_share(client, self.max_tickets) {
+        let mut held = windows_held.lock();
+        if held.of(client) >= quota || held.has_its_share(client, self.max_tickets) {
             return Err(Rejection::OverQuota);
         }
-        windows_held.change(client, 0, 1);
-        Ok(windows.entry(serial).or_default())
+        held.change(client, 0, 1);
+        Ok(windows.entry(serial).or_default().accept(number))
     }
 }
 

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_platform::{Env, Lull};
+use anabranch_platform::{Env, Lull, TokenBucket};
 use anabranch_wire::calls::events::{Append, Sequenced, Source, Write, WriteAtOnce};
 use anabranch_wire::rpc::Inbound;
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use super::datagrams::Datagrams;
 use super::latency::record_latency;
@@ -17,7 +18,9 @@ pub(super) struct Writes {
     pub env: Env,
     pub service: Arc<Service>,
     pub lull: Arc<Lull>,
-    pub datagrams: Option<Arc<Datagrams>>,
+    pub datagrams: Vec<Arc<Datagrams>>,
+    /// See [`EARLY_LOOK_INTERVAL`](crate::tuning::EARLY_LOOK_INTERVAL).
+    pub early_looks: Mutex<TokenBucket>,
 }
 
 impl Writes {
@@ -40,9 +43,9 @@ impl Writes {
         if no_relay && is_a_trickle(&appends, &body) {
             responder.lull(&self.lull);
         }
-        if let Some(datagrams) = self.datagrams.as_ref().filter(|_| appends.iter().any(may_follow_a_datagram))
+        if appends.iter().any(may_follow_a_datagram) && self.early_looks.lock().try_take(1.0, self.env.now())
         {
-            datagrams.take_arrivals();
+            self.datagrams.iter().for_each(|shard| _ = shard.take_arrivals());
         }
         let relaying = self.relaying_of(no_relay, &appends, &body);
         if relaying == Relaying::PassingThrough {

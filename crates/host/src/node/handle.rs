@@ -84,6 +84,7 @@ impl NodeHandle {
     /// A server in this node's name, with no services yet.
     pub fn server(&self, env: &Env) -> Server {
         Server::new(env, Some(self.cluster()))
+            .with_shards(self.0.settings.shards)
             .with_boot(self.0.boot)
             .with_membership(self.0.logs.membership())
             .with_limits(ServerLimits::for_memory(self.0.settings.memory_bytes))

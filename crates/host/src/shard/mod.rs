@@ -19,7 +19,7 @@ use anabranch_container::{Container, Pending, ReceiveBatcher};
 use anabranch_container_state::State;
 use anabranch_ledger::IfMissing;
 use anabranch_model::{ClientId, ContainerId, Error, LogId, Result, Usage};
-use anabranch_platform::{Env, Task};
+use anabranch_platform::{Env, Priority, Task};
 use anabranch_wire::calls::events::{Pull, Pulled};
 use anabranch_wire::calls::orders::{ApplyOrders, Assign, OrdersApplied};
 use bytes::Bytes;
@@ -67,7 +67,7 @@ impl Shard {
 
     pub fn keep_time(&self) -> Task<Infallible> {
         let receive_batcher = self.receive_batcher().clone();
-        self.takeovers.env.urgent().spawn(async move { receive_batcher.keep_time().await })
+        self.takeovers.env.shard(Priority::Urgent).spawn(async move { receive_batcher.keep_time().await })
     }
 
     /// Fails unless it serves here.
@@ -116,10 +116,9 @@ impl ShardHandle for Shard {
                 IfMissing::RegistryIsStale
             };
             slots.own.entry(id).or_insert_with(|| {
-                ContainerSlot::new(
-                    epoch,
-                    env.spawn(self.takeovers.clone().hold(id, epoch, if_missing, successor)),
-                )
+                let shard = env.shard(Priority::Bulk);
+                let hold = self.takeovers.clone().hold(shard.clone(), id, epoch, if_missing, successor);
+                ContainerSlot::new(epoch, shard.spawn(hold))
             });
         }
         slots.successors.retain(|id, _| successor_for.contains(id));

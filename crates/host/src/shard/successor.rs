@@ -7,7 +7,7 @@ use anabranch_container::ContainerContext;
 use anabranch_container_state::State;
 use anabranch_ledger::{LogClient, Preload};
 use anabranch_model::{ContainerId, LogId};
-use anabranch_platform::{Backoff, Task};
+use anabranch_platform::{Backoff, Priority, Task};
 use anabranch_wire::calls::health::Reach;
 use futures::future::try_join;
 use parking_lot::Mutex;
@@ -43,7 +43,12 @@ struct Shared {
 impl Successor {
     pub fn start(context: &ContainerContext, logs: &LogClient, id: ContainerId) -> Self {
         let shared = Arc::<Shared>::default();
-        let task = context.env.spawn(follow(context.clone(), logs.clone(), id, shared.clone()));
+        let task = context.env.shard(Priority::Bulk).spawn(follow(
+            context.clone(),
+            logs.clone(),
+            id,
+            shared.clone(),
+        ));
         Self {
             task,
             _reach_watch: context.env.spawn(measure_reach(logs.clone(), id, shared.clone())),

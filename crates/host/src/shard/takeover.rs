@@ -27,8 +27,10 @@ pub(super) struct Takeovers {
 }
 
 impl Takeovers {
+    /// The container does its bulk work in `shard`.
     pub async fn hold(
         self: Arc<Self>,
+        shard: Env,
         id: ContainerId,
         epoch: OwnerEpoch,
         if_missing: IfMissing,
@@ -62,7 +64,8 @@ impl Takeovers {
         let stopped = match taken {
             Ok((machine, fenced_in)) => {
                 tracing::info!(container = %id, %epoch, took = ?self.env.now() - began, ?fenced_in, "took over");
-                let container = Arc::new(Container::new(id, machine, self.context.clone()));
+                let context = ContainerContext { env: shard, ..self.context.clone() };
+                let container = Arc::new(Container::new(id, machine, context));
                 self.slots.set_tenant(id, epoch, Tenant::Serving(container.clone()));
                 self.slots.empty_takeover_buffer(id, epoch);
                 tokio::select! {

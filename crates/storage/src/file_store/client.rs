@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{Address, Checksum, Error, Result};
-use anabranch_platform::Env;
+use anabranch_platform::{Env, Priority};
 use anabranch_wire::calls::file_store::{
     BLOCK_BYTES, Delete, Get, GetVolume, List, PIECE_BYTES, Piece, Put, SetConditions, UploadId, Wanted,
     Witness, WrittenInPlace,
@@ -50,7 +50,8 @@ impl FileStore {
     pub fn new(env: &Env, instances: &[Address]) -> Self {
         assert!(!instances.is_empty(), "a file store has an instance");
         let peer = |address: &Address| {
-            Peer::new(env, address.clone(), PeerSettings { cluster: None, rpc_timeout: RPC_TIMEOUT })
+            let settings = PeerSettings { cluster: None, rpc_timeout: RPC_TIMEOUT };
+            Peer::new(&env.shard(Priority::Bulk), address.clone(), settings)
         };
         let instance = |address| Instance {
             puts: peer(address),

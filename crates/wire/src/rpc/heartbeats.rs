@@ -63,7 +63,7 @@ mod tests {
             let (seat, sent) = (crowd.seat(Some(ClientId(client)), u64::MAX).unwrap(), sent.clone());
             seat.heartbeats.as_ref().unwrap().cost_ns.store(40_000, Relaxed);
             let send = move || _ = sent.fetch_add(1, Relaxed);
-            env.spawn(async move { seat.heartbeats.as_ref().unwrap().in_turn(send).await }).detach();
+            env.spawn_here(async move { seat.heartbeats.as_ref().unwrap().in_turn(send).await }).detach();
         }
         sent
     }

@@ -301,7 +301,8 @@ fn request_for(method: Method) -> Header {
     Header { method, ..Header::new(Kind::Request, 0) }
 }
 
-/// One [`Peer`] for each address, and one for each node that is called by its name.
+/// One [`Peer`] for each address, and one for each node that is called by its name. If they are made in a
+/// shard, each has a shard of its own.
 pub struct Peers {
     env: Env,
     settings: PeerSettings,
@@ -320,7 +321,7 @@ impl Peers {
     }
 
     fn connect(&self, address: &Address) -> Peer {
-        let peer = Peer::new(&self.env, address.clone(), self.settings);
+        let peer = Peer::new(&self.env.sibling(), address.clone(), self.settings);
         if let Some(caller) = &self.caller {
             peer.call_as(*caller.get().expect("a process registers before it calls a node"));
         }

@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anabranch_model::{BootId, ClientId, ClusterId, Error, Secret};
-use anabranch_platform::{Backoff, Caller, Env, Listener, Socket, TimeShare, TimeSlices};
+use anabranch_platform::{Backoff, Caller, Env, Listener, Priority, Socket, TimeShare, TimeSlices};
 use futures::future::OptionFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::watch;
@@ -42,11 +42,23 @@ pub struct Server {
     handlers: BTreeMap<u8, Box<dyn Fn(Unparsed) + Send + Sync>>,
     gate: Option<Arc<dyn Gate>>,
     crowd: Arc<ConnectionLimits>,
-    slices: Arc<TimeSlices>,
+    shards: Vec<Arc<ServerShard>>,
     node_addresses: NodeAddresses,
     protocol: Protocol,
     access_log: Arc<AccessLog>,
     client_releases: ClientReleases,
+}
+
+/// Some of the connections. Each stays in its shard from its handshake on, unless it is hastened.
+struct ServerShard {
+    env: Env,
+    slices: Arc<TimeSlices>,
+}
+
+impl ServerShard {
+    fn new(env: Env) -> Arc<Self> {
+        Arc::new(Self { env, slices: Arc::default() })
+    }
 }
 
 /// A node has neither of these, and a caller without security has no token.
@@ -66,7 +78,7 @@ impl Server {
             handlers: BTreeMap::new(),
             gate: None,
             crowd: Arc::default(),
-            slices: Arc::default(),
+            shards: vec![ServerShard::new(env.clone())],
             node_addresses: NodeAddresses::default(),
             protocol: Protocol::of_this_build(),
             access_log: Arc::new(AccessLog::new(env)),
@@ -99,6 +111,13 @@ impl Server {
     #[must_use]
     pub fn with_limits(self, limits: ServerLimits) -> Self {
         Self { crowd: ConnectionLimits::new(limits), ..self }
+    }
+
+    /// Deals its connections out to so many [shards](Env::shard).
+    #[must_use]
+    pub fn with_shards(self, count: usize) -> Self {
+        let shards = (0..count).map(|_| ServerShard::new(self.env.shard(Priority::Bulk))).collect();
+        Self { shards, ..self }
     }
 
     #[must_use]
@@ -150,7 +169,13 @@ impl Server {
                         env.count("connection_over_limit");
                         continue;
                     };
-                    line.push(env, env.spawn(server.clone().receive(socket, running.subscribe())));
+                    // Not in turn, or callers that each open the same few connections would have their busy ones in a few shards.
+                    let shard = match &server.shards[..] {
+                        [only] => only,
+                        shards => &shards[env.random() as usize % shards.len()],
+                    };
+                    let receive = server.clone().receive(socket, shard.clone(), running.subscribe());
+                    line.push(env, shard.env.spawn(receive));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -160,7 +185,7 @@ impl Server {
         }
     }
 
-    async fn receive(self: Arc<Self>, socket: Socket, running: watch::Receiver<()>) {
+    async fn receive(self: Arc<Self>, socket: Socket, shard: Arc<ServerShard>, running: watch::Receiver<()>) {
         let Some(Some((socket, admitted, who))) = self.env.timeout(HELLO_WITHIN, self.admit(socket)).await
         else {
             return;
@@ -168,9 +193,9 @@ impl Server {
         let Admitted { seat, guest } = admitted;
         let answering = Answering::new(who, &self.access_log);
         let session = Arc::new(Session::new(&self.hello(), answering, seat, socket.damper.clone()));
-        let (server, attended) = (self.clone(), session.clone());
+        let (server, attended, slices) = (self.clone(), session.clone(), shard.slices.clone());
         let mut attend =
-            Box::pin(async move { server.attend(socket, &attended, guest.as_ref(), running).await });
+            Box::pin(async move { server.attend(socket, &attended, guest.as_ref(), &slices, running).await });
         let env = self.env.clone();
         let run = async move {
             tokio::select! {
@@ -179,7 +204,7 @@ impl Server {
                 () = branch(session.hastened.notified()) => env.spawn_ahead(attend).detach(),
             }
         };
-        self.env.spawn(run).detach();
+        shard.env.spawn(run).detach();
     }
 
     /// A caller that cannot be judged just now is dropped without a word, and so tries again.
@@ -284,12 +309,13 @@ impl Server {
         socket: Socket,
         session: &Arc<Session>,
         guest: Option<&Guest>,
+        slices: &Arc<TimeSlices>,
         mut running: watch::Receiver<()>,
     ) {
         let seat = &session.seat;
         let mut inbox = Inbox::new(socket.reader, seat.clone()).counting(socket.kept_bytes);
         let read = async {
-            let Err(broken) = self.converse(session, guest, socket.peer, &mut inbox).await;
+            let Err(broken) = self.converse(session, guest, slices, socket.peer, &mut inbox).await;
             if self.say_why(session, broken) {
                 // Closing with bytes unread would reset the connection, and might destroy the goodbye.
                 self.env.timeout(GOODBYE_WITHIN, async { while inbox.take(1 << 10).await.is_ok() {} }).await;
@@ -344,6 +370,7 @@ impl Server {
         &self,
         session: &Arc<Session>,
         guest: Option<&Guest>,
+        slices: &Arc<TimeSlices>,
         from: Option<IpAddr>,
         inbox: &mut Inbox,
     ) -> Result<Infallible, Broken> {
@@ -374,7 +401,7 @@ impl Server {
         let is_client = !is_node || !hello.is_from_node;
         let _counted = is_client.then(|| self.client_releases.count(hello.release, client()));
         let is_newer = hello.version > self.protocol.version;
-        let time = (!is_node).then(|| self.slices.share(&self.env, guest.map(|guest| guest.id.client)));
+        let time = (!is_node).then(|| slices.share(&self.env, guest.map(|guest| guest.id.client)));
         let heartbeat = hello.heartbeat.max(MIN_HEARTBEAT_INTERVAL);
         session.note_heard();
         tokio::select! {

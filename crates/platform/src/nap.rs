@@ -8,8 +8,10 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use anabranch_platform::{LAZY_TIMERS, MAIN_THREAD};
 use tokio::runtime::Builder;
+
+use crate::lazy_timers::LazyTimers;
+use crate::wakefulness::{NAPS, Wakefulness};
 
 const NAP: Duration = Duration::from_micros(500);
 /// A nap is itself a wake-up, and a few answers that come together are no sign that more work will follow them.
@@ -21,22 +23,31 @@ thread_local! {
     static SHORT_WAITS_IN_A_ROW: Cell<u32> = const { Cell::new(0) };
 }
 
+/// For a runtime of one thread. It also has that fire its lazy timers, and say [how long it is awake](crate::Env::awake_for).
 pub fn when_busy(runtime: &mut Builder) {
-    runtime.on_thread_park(|| {
-        let has_work = LAZY_TIMERS.fire_due(Instant::now());
+    when_busy_if(runtime, || true);
+}
+
+pub(crate) fn when_busy_if(runtime: &mut Builder, may_nap: impl Fn() -> bool + Send + Sync + 'static) {
+    runtime.on_thread_park(move || {
+        let has_work = LazyTimers::of_this_thread().fire_due(Instant::now());
         let (began, ended) = LAST_WAIT.get();
         let was_short = ended.saturating_duration_since(began) < NAP / 2;
         SHORT_WAITS_IN_A_ROW.set(if was_short { SHORT_WAITS_IN_A_ROW.get().saturating_add(1) } else { 0 });
-        if SHORT_WAITS_IN_A_ROW.get() >= SHORT_WAITS_BEFORE_NAP && !has_work && MAIN_THREAD.may_nap(ended) {
+        if SHORT_WAITS_IN_A_ROW.get() >= SHORT_WAITS_BEFORE_NAP
+            && !has_work
+            && may_nap()
+            && NAPS.are_allowed(ended)
+        {
             std::thread::sleep(NAP.saturating_sub(ended.elapsed()));
         }
         let now = Instant::now();
         LAST_WAIT.set((now, ended));
-        MAIN_THREAD.on_wait(now);
+        Wakefulness::of_this_thread().on_wait(now);
     });
     runtime.on_thread_unpark(|| {
         let now = Instant::now();
         LAST_WAIT.set((LAST_WAIT.get().0, now));
-        MAIN_THREAD.on_wake(now);
+        Wakefulness::of_this_thread().on_wake(now);
     });
 }
