@@ -103,9 +103,14 @@ impl Settings {
         self
     }
 
+    /// Each container's, while no host is down.
+    fn own_share_bytes(&self) -> u64 {
+        self.memory_bytes / u64::from(self.containers.max(1))
+    }
+
     /// How many large objects a container uploads at once to prompt storage.
     pub(crate) fn most_uploads(&self) -> usize {
-        ((self.memory_bytes / 24 / self.object_bytes.max(1)) as usize)
+        ((self.own_share_bytes() / 24 / self.object_bytes.max(1)) as usize)
             .clamp(self.uploads, self.uploads * PROMPT_UPLOADS_FACTOR)
     }
 
@@ -133,7 +138,7 @@ impl Settings {
 
     /// For one container's appends that wait to bypass the log.
     pub(crate) fn bypass_bytes(&self) -> u64 {
-        self.memory_bytes / 24
+        (self.own_share_bytes() / 24).max(2 * self.object_bytes).min(self.memory_bytes / 24)
     }
 
     /// For one container's extents in the log. Their number also bounds a snapshot, and so a takeover's time.

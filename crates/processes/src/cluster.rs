@@ -10,6 +10,8 @@ use anyhow::Result;
 use crate::{Etcd, Flags, Launcher, Node, Port, Role};
 
 const CONTROLLERS: usize = 3;
+/// A second container for each host would share out a failed one's load, but these hosts have one machine between them.
+pub const ONE_CONTAINER: &str = "--containers=1";
 /// A ledger has three copies, however few hosts there are.
 const MIN_LOG_SERVERS: usize = 3;
 
@@ -59,7 +61,7 @@ impl Plan {
             first_hosts: Vec::new(),
             http: None,
             kafka: None,
-            flags: Flags::new(),
+            flags: Flags::from([(Role::Host, vec![ONE_CONTAINER.into()])]),
             port_as_group: false,
             skips_init: false,
         }

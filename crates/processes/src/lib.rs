@@ -12,7 +12,7 @@ pub mod runbook;
 mod spawn;
 mod wait;
 
-pub use cluster::{Cluster, Plan};
+pub use cluster::{Cluster, ONE_CONTAINER, Plan};
 pub use etcd::Etcd;
 pub use known_bug::known_bug;
 pub use node::{Flags, Launcher, Node, Role};

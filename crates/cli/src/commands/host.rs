@@ -35,8 +35,9 @@ pub struct Settings {
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     memory: Option<u64>,
 
-    /// How many containers to have. If the host fails, each can go to a different one
-    #[arg(long, default_value = "1", value_parser = value_parser!(u32).range(1..=64))]
+    /// How many containers to have. If the host fails, each can go to a different one. Each can fill a core, and none is
+    /// ever removed
+    #[arg(long, default_value = "2", value_parser = value_parser!(u32).range(1..=64))]
     containers: u32,
 
     /// The longest that an append waits to share a write to the log. By default, 10ms. While the host feeds a stage that

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anabranch_client::{Client, Credentials, Grant, NodeRole, Principal, Right, Status};
 use anabranch_model::Address;
 use anabranch_platform::{Backoff, Env, RealDisk};
-use anabranch_processes::{Cluster, Launcher, Plan, Role};
+use anabranch_processes::{Cluster, Launcher, ONE_CONTAINER, Plan, Role};
 use anabranch_registry::{FoundCluster, Security};
 use anabranch_tls::{CA_FILE, NodeCerts, write_private};
 use anabranch_wire::calls::orders::Phase;
@@ -200,7 +200,10 @@ impl Settings {
         flags.extend(self.insecure.then(|| "--insecure".into()));
         let mut flags = std::collections::BTreeMap::from(Role::ALL.map(|role| (role, flags.clone())));
         // The folder has the whole cluster, so its registry is the right one wherever that has been moved.
-        flags.entry(Role::Host).or_default().push("--accept-moved-log-servers".into());
+        flags
+            .entry(Role::Host)
+            .or_default()
+            .extend(["--accept-moved-log-servers".into(), ONE_CONTAINER.into()]);
         flags.entry(Role::LogServer).or_default().push("--moved-from=127.0.0.1".into());
         Ok(Plan {
             secure: self.secure,
