@@ -51,6 +51,9 @@ pub trait Platform: Send + Sync + 'static {
     fn spawn_ahead(&self, task: BoxFuture<'static, ()>) {
         self.spawn(task);
     }
+    fn threads(&self) -> usize {
+        1
+    }
     /// `None` with one thread.
     fn new_shard(&self, _: Priority) -> Option<Arc<dyn Shard>> {
         None
@@ -108,6 +111,10 @@ impl Env {
     #[must_use]
     pub fn sibling(&self) -> Self {
         self.shard.as_ref().map_or_else(|| self.clone(), |shard| self.shard(shard.priority()))
+    }
+
+    pub(crate) fn threads(&self) -> usize {
+        self.platform.threads()
     }
 
     /// Which of the threads for shards is calling. It is under [`MOST_THREADS`](crate::MOST_THREADS), and 0 for any other.

@@ -1,7 +1,8 @@
 //! Keeps handshakes from crowding out a node's work, since anyone can ask for one and each is costly.
 //!
 //! A handshake runs in steps, one for each time that its caller has sent something. All of a node's steps together get half
-//! of a thread's time, a few at once, so other tasks never wait behind many. When steps must wait, the callers' addresses
+//! of a thread's time, or of several threads' in a large host, a few at once,
+//! so other tasks never wait behind many. When steps must wait, the callers' addresses
 //! take turns, and so a flood from some machines does not keep the others from connecting.
 
 use std::collections::BTreeMap;
@@ -18,6 +19,8 @@ use crate::Env;
 
 /// Handshakes get one part in this many of the time.
 const SHARE: u32 = 2;
+/// They may use half of a host's threads in that way, up to so many. That admits 12,000 clients in about two seconds.
+const MOST_THREADS: usize = 4;
 /// How far they may get ahead of that share before their steps must wait.
 const BURST: Duration = Duration::from_millis(4);
 /// A step that seems to take longer met a pause of the process, which must not keep callers out afterwards.
@@ -52,7 +55,7 @@ impl Env {
             let turn = self.await_turn(peer.map(network_of), arrival).await;
             let began = self.now();
             let step = futures::poll!(&mut handshake);
-            self.handshakes.0.lock().charge(began, self.now());
+            self.handshakes.0.lock().charge(began, self.now(), (self.threads() / 2).clamp(1, MOST_THREADS));
             drop(turn);
             match step {
                 Poll::Ready(outcome) => return outcome,
@@ -101,8 +104,8 @@ impl Queue {
     }
 
     /// By the clock, since a thread that gets little CPU time could spend all of that on handshakes and never use half a core.
-    fn charge(&mut self, began: Instant, now: Instant) {
-        let used = (now - began).min(LONGEST_STEP);
+    fn charge(&mut self, began: Instant, now: Instant, threads: usize) {
+        let used = (now - began).min(LONGEST_STEP) / threads as u32;
         self.earned_at = Some(self.earned_at.map_or(now, |at| at.max(now - used)) + used * SHARE);
     }
 

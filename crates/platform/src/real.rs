@@ -149,6 +149,10 @@ impl Platform for Real {
         }
     }
 
+    fn threads(&self) -> usize {
+        self.threads.as_ref().map_or(1, |(threads, _)| threads.all.len())
+    }
+
     fn new_shard(&self, priority: Priority) -> Option<Arc<dyn Shard>> {
         self.threads.as_ref().map(|(threads, _)| threads.new_shard(priority))
     }
