@@ -32,7 +32,9 @@ def wait_until(holds: Callable[[], bool], limit_s: float = 300) -> None:
 
 
 class Cluster:
-    def __init__(self, up: subprocess.Popen[str], folder: Path, variables: dict[str, str], brokers: str) -> None:
+    def __init__(
+        self, up: subprocess.Popen[str], folder: Path, variables: dict[str, str], brokers: str
+    ) -> None:
         self.up, self.folder, self.variables, self.brokers = up, folder, variables, brokers
         self.hosts, self.started = variables["ANABRANCH_CONNECT"], list[subprocess.Popen[bytes]]()
 
@@ -41,7 +43,12 @@ class Cluster:
         return subprocess.run(command, env=variables, check=True, stdout=subprocess.PIPE, text=True).stdout
 
     def tool_command(self, name: str, words: str) -> list[str]:
-        return [*java("jars", f"org.apache.kafka.tools.{name}"), "--bootstrap-server", self.brokers, *words.split()]
+        return [
+            *java("jars", f"org.apache.kafka.tools.{name}"),
+            "--bootstrap-server",
+            self.brokers,
+            *words.split(),
+        ]
 
     def tool(self, name: str, words: str) -> subprocess.CompletedProcess[str]:
         command = self.tool_command(name, words)
@@ -102,7 +109,10 @@ class Cluster:
 def run_cluster(folder: Path, *flags: str) -> Iterator[Cluster]:
     (folder / "small.toml").write_text("[log-server]\nbudget = '512MiB'")
     command = [PROGRAM, "up", "--config", "small.toml", "--listen", "127.0.0.1:0", *flags]
-    with subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, text=True) as up, ExitStack() as cleanup:
+    with (
+        subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, text=True) as up,
+        ExitStack() as cleanup,
+    ):
         cleanup.callback(up.terminate)
         assert up.stdout
         lines = list(takewhile(lambda it: "stream create" not in it, up.stdout))

@@ -63,7 +63,10 @@ def test_debezium_carries_every_change_to_a_sink_through_faults_and_a_killed_wor
     postgres: int, cluster: Cluster, tmp_path: Path
 ) -> None:
     def put(name: str, config: dict[str, Any]) -> bool:
-        url, headers = f"http://127.0.0.1:{port}/connectors/{name}/config", {"Content-Type": "application/json"}
+        url, headers = (
+            f"http://127.0.0.1:{port}/connectors/{name}/config",
+            {"Content-Type": "application/json"},
+        )
         request = urllib.request.Request(url, json.dumps(config).encode(), headers, method="PUT")
         try:
             with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60):
@@ -84,6 +87,8 @@ def test_debezium_carries_every_change_to_a_sink_through_faults_and_a_killed_wor
     settings |= {f"{it}.converter": converter for it in ["key", "value"]}
     settings |= {"offset.flush.interval.ms": 1000, "scheduled.rebalance.max.delay.ms": 0}
     settings |= {f"{it}.request.timeout.ms": 2000 for it in ["producer", "consumer"]}
+    # Connect turns it off, and its retries are then stored twice, by Kafka too.
+    settings |= {"producer.enable.idempotence": "true"}
     worker = java(JARS, "org.apache.kafka.connect.cli.ConnectDistributed")
     worker.append(write_settings(tmp_path / "worker", settings))
     first_life, _ = cluster.start(worker)
@@ -124,13 +129,19 @@ def test_debezium_carries_every_change_to_a_sink_through_faults_and_a_killed_wor
 def start_kafka(cluster: Cluster, folder: Path) -> str:
     """One broker. Gives its address."""
     broker, controller = (f"127.0.0.1:{free_port()}" for _ in range(2))
-    settings: dict[str, Any] = {"process.roles": "broker,controller", "node.id": 1, "log.dirs": folder / "kafka"}
+    settings: dict[str, Any] = {
+        "process.roles": "broker,controller",
+        "node.id": 1,
+        "log.dirs": folder / "kafka",
+    }
     settings |= {"listeners": f"PLAINTEXT://{broker},CONTROLLER://{controller}"}
     settings |= {"controller.listener.names": "CONTROLLER", "controller.quorum.voters": f"1@{controller}"}
     settings |= {"offsets.topic.replication.factor": 1, "offsets.topic.num.partitions": 1}
     settings |= {"log.cleaner.dedupe.buffer.size": 1 << 22, "log.index.size.max.bytes": 1 << 16}
     path = write_settings(folder / "broker", settings)
-    subprocess.run([*java(JARS, "kafka.tools.StorageTool"), "format", "-t", "A" * 21 + "w", "-c", path], check=True)
+    subprocess.run(
+        [*java(JARS, "kafka.tools.StorageTool"), "format", "-t", "A" * 21 + "w", "-c", path], check=True
+    )
     cluster.start([*java(JARS, "kafka.Kafka"), path])
     return broker
 
@@ -140,7 +151,9 @@ def test_mirrormaker_brings_topics_and_a_groups_offsets_over_from_kafka_through_
 ) -> None:
     def write(numbers: range, pause_s: float = 0) -> None:
         for number in numbers:
-            producer.produce("orders", str(number), str(number), partition=number % 3, headers={"from": "kafka"})
+            producer.produce(
+                "orders", str(number), str(number), partition=number % 3, headers={"from": "kafka"}
+            )
             time.sleep(pause_s)
         assert producer.flush(60) == 0
 
@@ -149,12 +162,15 @@ def test_mirrormaker_brings_topics_and_a_groups_offsets_over_from_kafka_through_
 
     def mirrored_offsets() -> list[int]:
         try:
-            return [it.offset for it in moved.committed([TopicPartition("orders", it) for it in range(3)], 10)]
+            return [
+                it.offset for it in moved.committed([TopicPartition("orders", it) for it in range(3)], 10)
+            ]
         except KafkaException:
             return []
 
     kafka = start_kafka(cluster, tmp_path)
-    admin, producer = AdminClient({"bootstrap.servers": kafka}), Producer({"bootstrap.servers": kafka})
+    admin = AdminClient({"bootstrap.servers": kafka})
+    producer = Producer({"bootstrap.servers": kafka, "enable.idempotence": True})
     orders = NewTopic("orders", 3, 1, config={"retention.ms": "86400000", "segment.bytes": "10000000"})
     topics = [orders, NewTopic("limits", 1, 1, config={"cleanup.policy": "compact"})]
     for created in admin.create_topics(topics, request_timeout=120).values():
@@ -164,12 +180,24 @@ def test_mirrormaker_brings_topics_and_a_groups_offsets_over_from_kafka_through_
     settings: dict[str, Any] = {"clusters": "old,new", "old->new.enabled": "true", "replication.factor": 1}
     settings |= {"old.bootstrap.servers": kafka, "new.bootstrap.servers": cluster.brokers}
     settings |= {"replication.policy.class": "org.apache.kafka.connect.mirror.IdentityReplicationPolicy"}
-    settings |= {"sync.group.offsets.enabled": "true", "offset-syncs.topic.location": "target", "offset.lag.max": 0}
-    settings |= {f"{it}.interval.seconds": 1 for it in ["sync.group.offsets", "emit.checkpoints", "refresh.groups"]}
+    settings |= {
+        "sync.group.offsets.enabled": "true",
+        "offset-syncs.topic.location": "target",
+        "offset.lag.max": 0,
+    }
+    settings |= {
+        f"{it}.interval.seconds": 1 for it in ["sync.group.offsets", "emit.checkpoints", "refresh.groups"]
+    }
     settings |= {"new.producer.request.timeout.ms": 2000, "plugin.discovery": "service_load"}
-    mirror = [*java(JARS, "org.apache.kafka.connect.mirror.MirrorMaker"), write_settings(tmp_path / "mirror", settings)]
+    settings |= {"new.producer.enable.idempotence": "true"}
+    mirror = [
+        *java(JARS, "org.apache.kafka.connect.mirror.MirrorMaker"),
+        write_settings(tmp_path / "mirror", settings),
+    ]
     cluster.start([*mirror, "--clusters", "new"])
-    wait_until(lambda: "orders" in cluster.run("stream list") and len(cluster.run("read orders").split()) == 300)
+    wait_until(
+        lambda: "orders" in cluster.run("stream list") and len(cluster.run("read orders").split()) == 300
+    )
     with cluster.faults("orders") as struck:
         write(range(300, 9000), pause_s=0.003)
     wait_until(lambda: len(cluster.run("read orders").split()) >= 9000)
@@ -179,6 +207,8 @@ def test_mirrormaker_brings_topics_and_a_groups_offsets_over_from_kafka_through_
     assert all(it.headers() == [("from", b"kafka")] for it in messages)
     assert "cleanup.policy=compact" in cluster.output("TopicCommand", "--describe --topic limits")
 
-    group_at(kafka).commit(offsets=[TopicPartition("orders", it, 3000) for it in range(3)], asynchronous=False)
+    group_at(kafka).commit(
+        offsets=[TopicPartition("orders", it, 3000) for it in range(3)], asynchronous=False
+    )
     moved = group_at(cluster.brokers)
     wait_until(lambda: mirrored_offsets() == [3000] * 3)

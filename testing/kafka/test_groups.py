@@ -15,10 +15,10 @@ from conftest import CLIENTS, Cluster, wait_until
 from test_clients import CODECS, read_all
 
 # Those of franz-go's tests that need a broker, and neither transactions nor what `docs/kafka.md` says is not served.
+# TestConsumeRegex is left out since it expects a topic `__consumer_offsets`.
 FRANZ_GO_TESTS = [
     "TestAddRemovePartitions",
     "TestConsumeMaxDecompressBatchBytes",
-    "TestConsumeRegex",
     "TestConsumeTopicRetrieval(_Many)?",
     "TestDirectPartitionPurge",
     "TestGroupETL",
@@ -45,7 +45,8 @@ def test_franz_gos_own_tests_pass(cluster: Cluster) -> None:
     command = [CLIENTS / "franz-go", "-test.v", "-test.run", f"^({'|'.join(FRANZ_GO_TESTS)})$"]
     settings = {"KGO_SEEDS": cluster.brokers, "KGO_TEST_RECORDS": os.environ.get("RECORDS", "50000")}
     done = subprocess.run(command, env=settings, capture_output=True, text=True, timeout=900, check=False)
-    assert done.returncode == 0, re.findall(r".*(?:FAIL|_test\.go).*", done.stdout)
+    print(done.stdout)
+    assert re.findall(r"--- FAIL: (\S+)", done.stdout) == [] and done.returncode == 0
     for name in ["range", "cooperative-sticky", "cooperative-sticky/static"]:
         assert f"--- PASS: TestGroupETL/{name} " in done.stdout
 
@@ -99,7 +100,9 @@ def test_confluent_kafkas_members_come_and_go_through_faults_and_repeat_no_commi
                 offsets = [TopicPartition("numbers", *it) for it in ends.items()]
                 assert not any(committed[int(it.value())] for it in messages)
                 try:
-                    if offsets and not any(it.error for it in member.commit(offsets=offsets, asynchronous=False)):
+                    if offsets and not any(
+                        it.error for it in member.commit(offsets=offsets, asynchronous=False)
+                    ):
                         committed.update(int(it.value()) for it in messages)
                 except KafkaException:
                     pass
@@ -131,7 +134,9 @@ def test_kafkas_tools_manage_a_group_and_a_topic(cluster: Cluster, tmp_path: Pat
     assert "Successful" in group("--delete-offsets --group readers --topic _plain")
     deletion = {"version": 1, "partitions": [{"topic": "_plain", "partition": 0, "offset": 42}]}
     (tmp_path / "deletion").write_text(json.dumps(deletion))
-    assert "low_watermark: 42" in cluster.output("DeleteRecordsCommand", f"--offset-json-file {tmp_path}/deletion")
+    assert "low_watermark: 42" in cluster.output(
+        "DeleteRecordsCommand", f"--offset-json-file {tmp_path}/deletion"
+    )
     assert consume(2) == [42, 43]
     assert "successful" in group("--delete --group readers") and group("--list").split() == []
 
@@ -177,7 +182,7 @@ def test_kafkajs_writes_reads_in_a_group_and_administers(cluster: Cluster) -> No
 def test_three_clients_show_their_tokens_under_tls(secure_cluster: Cluster, tmp_path: Path) -> None:
     cluster, ca = secure_cluster, secure_cluster.variables["ANABRANCH_CA"]
     grants = ["node --admin from-node", "reader --read from-node", "writer --write from-node"]
-    administrator, reader, writer = (cluster.run(f"token create {it}").strip() for it in grants)
+    administrator, reader, writer = (cluster.run(f"token create {it}*").strip() for it in grants)
     check_kafkajs(cluster.brokers, ca, administrator)
 
     settings = {"security.protocol": "sasl_ssl", "ssl.ca.location": ca, "sasl.mechanism": "OAUTHBEARER"}

@@ -104,7 +104,7 @@ impl Configs {
             })
         };
         let is_policy = |it: &str| [COMPACT, DELETE].contains(&it.trim());
-        let objection = match name {
+        let objection: String = match name {
             _ if text.is_some_and(|text| text.len() > MAX_VALUE_BYTES) => "is too long".into(),
             POLICY if !text.is_none_or(|it| it.split(',').all(is_policy)) => {
                 "must be compact, delete or both".into()
@@ -112,10 +112,11 @@ impl Configs {
             RETENTION_MS | RETENTION_BYTES if !is_within(-1, usize::MAX) => {
                 "must be a whole number, or -1 for no limit".into()
             }
-            TOMBSTONES_MS | COMPACTION_LAG_MS if !is_within(0, usize::MAX) => "must be a whole number".into(),
-            MAX_MESSAGE_BYTES if !is_within(0, MAX_BATCH_BYTES) => {
-                format!("can be {MAX_BATCH_BYTES} at most")
+            TOMBSTONES_MS | COMPACTION_LAG_MS | MAX_MESSAGE_BYTES if !is_within(0, usize::MAX) => {
+                "must be a whole number".into()
             }
+            // Many clusters allow more than they need, and their topics could otherwise not be mirrored.
+            MAX_MESSAGE_BYTES if !is_within(0, MAX_BATCH_BYTES) => return self.set(name, None),
             TIMESTAMP_TYPE if text.is_some_and(|it| it != "CreateTime") => {
                 "can only be CreateTime here".into()
             }

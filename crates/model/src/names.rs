@@ -158,3 +158,11 @@ fn check_address(text: &str) -> Result<(), &'static str> {
     let valid = text.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && is_port(port));
     valid.then_some(()).ok_or("write it as host:port")
 }
+
+#[test]
+fn an_older_client_is_shown_a_name_that_it_accepts() {
+    for (name, stays) in [("orders", true), ("_orders", false), (&"x".repeat(249), false)] {
+        let shown = name.parse::<StreamName>().unwrap().for_older_clients();
+        assert_eq!((check_name(shown.as_str()), shown.as_str() == name), (Ok(()), stays));
+    }
+}

@@ -52,9 +52,12 @@ fn another_version_or_a_longer_value_is_not_misread() {
 #[test]
 fn names_and_addresses_follow_their_rules() {
     for good in ["a", "0.b_c-D", &"x".repeat(200)] {
-        assert!(good.parse::<StreamName>().is_ok(), "{good}");
+        assert!(good.parse::<StreamName>().is_ok_and(|it| it.require_plain().is_ok()), "{good}");
     }
-    for bad in ["", "..", "-a", "a/b", "a b", "é", &"x".repeat(201)] {
+    for only_a_topics in ["_a", &"x".repeat(201), &"x".repeat(249)] {
+        assert!(only_a_topics.parse::<StreamName>().unwrap().require_plain().is_err(), "{only_a_topics}");
+    }
+    for bad in ["", "..", "-a", "a/b", "a b", "é", &"x".repeat(250)] {
         assert!(bad.parse::<StreamName>().is_err(), "{bad}");
     }
     for good in ["a:0", "host-1.example:65535", "10.0.0.1:80", "[::1]:80"] {
