@@ -73,7 +73,7 @@ test-python: lint-python
 	cargo build --locked
 	cd python && $(VENV)/pytest $(PYTEST)
 
-# Kafka's own tools and confluent-kafka, which this fetches, against a real cluster under faults. PYTEST takes pytest's arguments.
+# Outside Kafka clients and programs, which this fetches, against a real cluster under faults. PYTEST takes pytest's arguments.
 test-kafka:
 	cargo build --locked
 	testing/kafka/run $(PYTEST)
@@ -221,7 +221,7 @@ tools:
 	@scripts/require minio || echo "The audit will leave out the real S3 server."
 
 # Each fuzz target in turn, guided by coverage, for FUZZ_SECONDS. FUZZ names some to run only those. It needs a C++ compiler.
-FUZZ = batches client-calls datagrams encrypted-datagrams file-store-calls frames http journal kafka-batches kafka-requests log-server-calls names objects registry-calls \
+FUZZ = batches client-calls datagrams encrypted-datagrams file-store-calls frames http journal kafka-batches kafka-groups kafka-requests log-server-calls names objects registry-calls \
 	released-records settings table-calls table-requests texts times tls-records values backups
 FUZZ_SECONDS = 300
 HOST = $(shell rustc --print host-tuple)

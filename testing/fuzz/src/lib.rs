@@ -15,6 +15,7 @@ pub mod gateway;
 mod http;
 mod journal;
 mod kafka;
+mod kafka_groups;
 mod names;
 mod objects;
 mod released_records;
@@ -41,6 +42,7 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("http", http::requests),
     ("journal", journal::files),
     ("kafka-batches", kafka::batches),
+    ("kafka-groups", kafka_groups::requests),
     ("kafka-requests", kafka::requests),
     ("log-server-calls", servers::log_server_calls),
     ("names", names::names),

@@ -29,6 +29,11 @@ fn no_kafka_request_harms_a_host_or_spoils_a_topic() {
 }
 
 #[test]
+fn no_member_of_a_kafka_group_harms_a_host_or_another_group() {
+    attack("kafka-groups", 60);
+}
+
+#[test]
 fn no_kafka_batch_is_let_in_that_cannot_be_read() {
     attack("kafka-batches", 20_000);
 }

@@ -26,6 +26,7 @@ use kafka_protocol::messages::{
 };
 
 use super::{Answer, Budget, Call};
+use crate::access::Caller;
 use crate::coordinators::{Change, Shard};
 use crate::failure::{Failure, Outcome, error_fields};
 use crate::groups::{self, Committed, Group, Identity, hooks};
@@ -44,13 +45,19 @@ type Found = Vec<(TopicName, Vec<(i32, Outcome<Option<Committed>>)>)>;
 /// The offsets of one commit.
 pub(super) struct NewOffsets {
     group: String,
+    caller: Caller,
     at: Timestamp,
     rows: BTreeMap<(String, i32), Committed>,
 }
 
 impl NewOffsets {
     pub fn new(call: &Call, group: &str) -> Self {
-        Self { group: group.to_owned(), at: call.broker.env.wall_clock(), rows: BTreeMap::new() }
+        Self {
+            group: group.to_owned(),
+            caller: call.caller.clone(),
+            at: call.broker.env.wall_clock(),
+            rows: BTreeMap::new(),
+        }
     }
 
     pub fn add(
@@ -91,7 +98,7 @@ impl NewOffsets {
         if bytes > MAX_SHARD_APPEND_BYTES {
             return Err(Failure::new(Code::InvalidCommitOffsetSize, "it commits too much at once"));
         }
-        shard.require_room(growth).map(|()| changes)
+        groups::require_room(shard, &self.caller, growth).map(|()| changes)
     }
 }
 

@@ -58,7 +58,7 @@ async fn try_to_join(call: Call, request: JoinGroupRequest, id: &mut String) -> 
         let (is_new, growth) =
             groups::inspect(&shard, &name, |it| (it.is_new(&join.member), it.growth(&join.member)));
         // A member is kept once in its group, and once in the tables.
-        shard.require_room(2 * growth)?;
+        groups::require_room(&shard, &caller, 2 * growth)?;
         if is_new && join.member.id.is_empty() {
             let held = || 1 + groups::held_by(&shard, caller.name()).1;
             let over = |failure: Failure| failure.with_code(Code::GroupMaxSizeReached);
@@ -146,7 +146,8 @@ async fn try_to_sync(call: Call, request: SyncGroupRequest) -> Outcome<Assigned>
         assignments.map(|it| (it.member_id.to_string(), Bytes::copy_from_slice(&it.assignment))),
     );
     let present = groups::inspect(&shard, &name, |it| it.members().map(|it| it.assignment.len()).sum());
-    shard.require_room(assignments.iter().map(|(_, it)| it.len()).sum::<usize>().saturating_sub(present))?;
+    let growth = assignments.iter().map(|(_, it)| it.len()).sum::<usize>().saturating_sub(present);
+    groups::require_room(&shard, &call.caller, 2 * growth)?;
     let (live, waiting) = Live::enter(&call.broker, &shard, &name, |group| {
         let identity = Identity { id: &id, instance: request.group_instance_id.as_deref() };
         group.require_generation(&identity, request.generation_id)?;

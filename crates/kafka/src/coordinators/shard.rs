@@ -197,6 +197,12 @@ impl Shard {
             .max(percent(&self.held.by_all_shards, COORDINATORS_MEMORY_SHARE))
     }
 
+    /// At the least, since the limit for all shards is higher than that for one.
+    pub fn free_bytes(&self) -> usize {
+        (self.memory_bytes / SHARD_MEMORY_SHARE).max(LEAST_SHARD_BYTES) / 100
+            * 100_usize.saturating_sub(self.percent_full(0))
+    }
+
     pub fn has_ended(&self) -> bool {
         matches!(*self.phase.borrow(), Phase::Ended | Phase::Replaced)
     }

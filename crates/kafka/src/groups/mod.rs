@@ -30,7 +30,7 @@ use crate::access::Caller;
 use crate::broker::Broker;
 use crate::coordinators::{Change, Shard};
 use crate::failure::{Failure, Outcome};
-use crate::tuning::MAX_ID_BYTES;
+use crate::tuning::{MAX_ID_BYTES, MEMORY_BYTES_PER_ROW};
 
 /// What a shard's coordinator does for groups unasked.
 pub async fn attend(broker: &Arc<Broker>, shard: &Arc<Shard>) {
@@ -78,6 +78,35 @@ pub fn require_access(shard: &Shard, name: &str, caller: &Caller) -> Outcome<()>
         Some(owner) => caller.require_owner(&owner),
         None => caller.require_quota(Resource::Groups, || 1 + held_by(shard, caller.name()).0),
     }
+}
+
+/// Fails unless the caller's groups may take so many bytes more. A client may hold three quarters of what the others leave.
+pub fn require_room(shard: &Shard, caller: &Caller, bytes: usize) -> Outcome<()> {
+    shard.require_room(bytes)?;
+    let (client, most) = (caller.name(), 3 * shard.free_bytes().saturating_sub(bytes));
+    let held_bytes = || {
+        let tables = shard.tables();
+        let of_group = |name: &String| {
+            let offsets =
+                tables.offsets_of(name).map(|(key, it)| key.0.len() + key.1.len() + it.metadata.len());
+            let members =
+                tables.members_of(name).map(|member| 2 * (member.bytes() + member.assignment.len()));
+            offsets.chain(members).map(|bytes| MEMORY_BYTES_PER_ROW + bytes).sum::<usize>()
+        };
+        tables
+            .groups
+            .iter()
+            .filter(|(_, group)| group.owner == client)
+            .map(|(name, _)| of_group(name))
+            .sum::<usize>()
+    };
+    let is_fair = caller.is_cluster_admin()
+        || bytes == 0
+        || shard.percent_full(bytes) < 50
+        || held_bytes() + bytes <= most;
+    is_fair
+        .then_some(())
+        .ok_or_else(|| Failure::new(Code::PolicyViolation, "this client's groups take too much room"))
 }
 
 /// Fails unless the caller may see the group's members and offsets.

@@ -278,3 +278,30 @@ fn a_transactional_id_belongs_to_the_first_client_that_uses_it() {
         owner.commit().await.unwrap();
     });
 }
+
+#[test]
+fn no_client_can_fill_a_coordinator_for_the_others() {
+    World::run(1, |world| async move {
+        let site = secure_site(&world).await;
+        site.rig.client.create_topic("wide", 300, None, Default::default()).await.unwrap();
+        let code = |it: &OffsetCommitResponse| it.topics[0].partitions[0].error_code;
+        let mut greedy = site.member_with("greedy", &site.token("greedy", &[(Right::Read, "")]).await);
+        for partition in 0.. {
+            let mut request = greedy.commit_request("wide", &[(partition, 1)]);
+            request.topics[0].partitions[0].committed_metadata = Some("x".repeat(4000).into());
+            if let Err(refusal) = answer(code(&greedy.ask(&request, 8, code).await)) {
+                assert!(refusal == PolicyViolation && partition > 100, "{refusal} at {partition}");
+                break;
+            }
+        }
+        // Some of these are in the same shard.
+        let (modest, offsets) =
+            (site.token("modest", &[(Right::Read, "")]).await, Vec::from_iter((0..40).map(|it| (it, 1))));
+        for number in 0..100 {
+            assert_eq!(
+                site.member_with(&format!("group-{number}"), &modest).commit("wide", &offsets).await,
+                Ok(())
+            );
+        }
+    });
+}

@@ -28,6 +28,24 @@ pub fn expire_a_topic(story: &mut Story) -> (StreamId, ExpireTopic) {
 }
 
 #[test]
+fn a_head_passes_only_deleted_records_in_a_topic_without_retention() {
+    let mut story = Story::default();
+    let topic = story.create_with("topic", 1, Some(2));
+    let deletion = TopicChange::DeleteRecords([(0, 5), (9, 1)].into());
+    story.apply(story.state.admit_change_topic(topic, deletion.clone()).unwrap().unwrap());
+    assert!(story.state.admit_change_topic(topic, deletion).unwrap().is_none());
+    (0..5).for_each(|_| drop(round(&mut story, topic)));
+    let TopicDescription { first_offsets, cuts, expired, .. } = describe(&story, topic);
+    assert_eq!((first_offsets, cuts.len(), expired), (vec![5, 0], 3, None));
+    for (offsets, is_admitted) in [([6, 0], false), ([5, 1], false), ([5, 0], true)] {
+        let record = admit(&story, &ExpireTopic { cut: cuts[1].clone(), offsets: offsets.into() }).unwrap();
+        assert_eq!(record.is_some(), is_admitted);
+        record.into_iter().for_each(|record| story.apply(record));
+    }
+    assert!(describe(&story, topic).head == cuts[1] && !story.stream(topic).has_retention());
+}
+
+#[test]
 fn a_topics_head_moves_only_with_its_offsets_and_is_truncated_a_round_later() {
     let mut story = Story::default();
     let (topic, request) = expire_a_topic(&mut story);
