@@ -173,4 +173,5 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [changed-tests/](changed-tests/README.md): every test that has changed since release 0.1.0, with a verdict on each.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what those fixes cost in speed and availability, and which formats they changed.
 - [kafka-listener](kafka-listener.md): serving Kafka's clients from streams that split and merge, with offsets found by counting.
+- [kafka-groups](kafka-groups.md): the coordinators' log, consumer groups, SASL, and compacting batches of records.
 - [kafka-transactions](kafka-transactions.md): both of Kafka's protocols on shadows, and what keeps Streams' state true through a rebalance.

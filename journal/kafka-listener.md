@@ -78,9 +78,4 @@ The library's decompression has no limit, and its records drop a repeated header
 - Two of the first twelve mutants survived. The storm never made a chain's first append meet a seal. And a recreated topic rejects its old checkpoints merely because they lie before its head, so the check of their position went untested. Each now has a test of its own.
 - Speed has not been measured, neither beside Kafka nor for the native path.
 
-## For the later stages
-
-- Every request passes through `api::take`, and `Session` is where a connection's principal belongs. `run` refuses a secure cluster until then.
-- A coordinator can keep its state in a partition of its own, through `Partitions`. A chain already fences it, since nothing is stored by an old view.
-- Names that start with `_` are not allowed yet, since a client of 0.3.0 could not decode a list of streams that had one.
-- A partition's end comes from its container, and does not wait for merges that have been decided. Transactions need that.
+[Groups, security and compaction](kafka-groups.md) and [transactions](kafka-transactions.md) have entries of their own.
