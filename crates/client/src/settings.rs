@@ -32,7 +32,8 @@ pub struct Settings {
     /// How long a host may hold a worker's events, if the commit is not near, to write them straight to long-term
     /// storage and spare the log. Sixteen windows may be in flight meanwhile.
     pub transaction_leisure: Duration,
-    /// A smaller call than this is never held, since keeping it waiting would cost more than the log does.
+    /// A transaction's output to a stream is never held while it is less than this, since keeping it waiting would cost more
+    /// than the log does. Nor does a small transaction make an early call to each host for less.
     pub leisurely_call_bytes: u32,
 }
 

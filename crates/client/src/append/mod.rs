@@ -48,6 +48,10 @@ pub trait Appender: Send + 'static {
     /// Called before each [`Appender::take`], for an appender whose appends can go around a slow container.
     fn detour(&mut self, _now: Instant, _holder_instead_of: FindHolder) {}
     fn take(&mut self, now: Instant) -> Vec<OutgoingAppend>;
+    /// If not, hosts may defer none of the appends that are taken.
+    fn is_worth_holding(&self) -> bool {
+        false
+    }
     /// Each append taken is answered once, in any order.
     fn answer(&mut self, now: Instant, ticket: InFlightAppend, outcome: Outcome);
     /// Work that answers have left, to be done without the sender's lock, which callers on other threads are waiting for.

@@ -1,7 +1,8 @@
 //! Drives an [`Appender`]: sends what is due, and brings back outcomes and later epochs.
 //!
-//! Its task exists only while something is unacknowledged. A call holds one container's appends to one stream, so
-//! neither a failed host nor a throttled stream delays the answers of others.
+//! Its task exists only while something is unacknowledged. A call holds one host's appends to one stream, so
+//! neither a failed host nor a throttled stream delays the answers of others. A writer's holds only one container's, since
+//! each of its events is awaited by itself. So does a probe.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -182,7 +183,7 @@ impl<A: Appender> AppendSender<A> {
                     }
                 }
                 Some((tickets, sent, reply)) = flights.next() => {
-                    if let Some((container, since)) = self.answer(tickets, sent.at, reply) {
+                    for (container, since) in self.answer(&tickets, sent.at, reply) {
                         let retry = Purpose::Retry(Some(container));
                         pauses.set(container, hosts.await_retry(retry, since, sent, Duration::MAX));
                     }
@@ -215,36 +216,40 @@ impl<A: Appender> AppendSender<A> {
         appender.detour(now, &mut |slow, waited| {
             hosts.holder_instead_of(slow, waited).inspect(|_| hosts.env.count("shadow_detoured"))
         });
-        running.then(|| (appender.take(now), appender.due(), appender.outdated()))
+        let mut outgoing_appends = running.then(|| appender.take(now))?;
+        if !appender.is_worth_holding() {
+            let deferrable = outgoing_appends.iter_mut().filter(|it| it.max_defer != Write::LOG_ONLY);
+            deferrable.for_each(|it| it.max_defer = Duration::ZERO);
+        }
+        Some((outgoing_appends, appender.due(), appender.outdated()))
     }
 
     fn send(
         &self,
         now: Instant,
-        mut outgoing_appends: Vec<OutgoingAppend>,
+        outgoing_appends: Vec<OutgoingAppend>,
         flights: &mut FuturesUnordered<Flight>,
     ) {
-        outgoing_appends.sort_by_key(|outgoing| outgoing.ticket.append.container);
-        let mut outgoing_appends = outgoing_appends.into_iter().peekable();
-        let (least_bytes, mut last_container) =
-            (self.map_cache.hosts.settings.leisurely_call_bytes as usize, None);
-        while let Some(OutgoingAppend { ticket, mut body, mut max_defer }) = outgoing_appends.next() {
-            let (container, mut bytes, mut tickets) =
-                (ticket.append.container, ticket.append.bytes as usize, vec![ticket]);
+        let group = |&OutgoingAppend {
+                         ticket: InFlightAppend { append, is_probe, .. }, max_defer, ..
+                     }: &_| {
+            let is_shared = append.shadow().is_some() && !is_probe;
+            let key =
+                if is_shared { self.map_cache.hosts.host_key(append.container) } else { append.container };
+            (key, is_shared, max_defer)
+        };
+        let mut grouped = Vec::from_iter(outgoing_appends.into_iter().map(|it| (group(&it), it)));
+        grouped.sort_by_key(|(group, outgoing)| (*group, outgoing.ticket.append.container));
+        let mut grouped = grouped.into_iter().peekable();
+        while let Some((group, OutgoingAppend { ticket, mut body, max_defer })) = grouped.next() {
+            let (mut bytes, mut tickets) = (ticket.append.bytes as usize, vec![ticket]);
             while bytes < FULL_CALL_BYTES
                 && tickets.len() < MAX_CALL_ITEMS
-                && let Some(outgoing) =
-                    outgoing_appends.next_if(|outgoing| outgoing.ticket.append.container == container)
+                && let Some((_, outgoing)) = grouped.next_if(|(other, _)| *other == group)
             {
                 bytes += outgoing.ticket.append.bytes as usize;
-                max_defer = max_defer.min(outgoing.max_defer);
                 tickets.push(outgoing.ticket);
                 body.extend(outgoing.body);
-            }
-            // A call that may not wait sends those before it through the log too, so a full call's remainder may.
-            let is_remainder = last_container.replace(container) == Some(container);
-            if bytes < least_bytes && !is_remainder && max_defer != Write::LOG_ONLY {
-                max_defer = Duration::ZERO;
             }
             flights.push(self.fly(now, tickets, body, max_defer));
         }
@@ -300,14 +305,14 @@ impl<A: Appender> AppendSender<A> {
         })
     }
 
-    /// If the container must now have a pause, returns it, and since when it has been failing.
+    /// Gives the containers that must now have a pause, each with since when it has been failing.
     fn answer(
         &self,
-        tickets: Vec<InFlightAppend>,
+        tickets: &[InFlightAppend],
         sent: Instant,
         reply: Result<Written>,
-    ) -> Option<(ContainerId, Instant)> {
-        let env = &self.map_cache.hosts.env;
+    ) -> Vec<(ContainerId, Instant)> {
+        let (env, budget) = (&self.map_cache.hosts.env, &self.map_cache.hosts.budget);
         let now = env.now();
         // A failure brings no stamp, and the last may be from a clock that has since been put right.
         let clock = match &reply {
@@ -317,8 +322,6 @@ impl<A: Appender> AppendSender<A> {
             }
             _ => self.map_cache.hosts.clock(),
         };
-        let mut state = self.state.lock();
-        state.appender.set_clock(tickets[0].append.container, clock);
         let outcomes = match reply {
             Ok(Written { outcomes, .. }) if outcomes.len() == tickets.len() => outcomes,
             Ok(_) => {
@@ -326,27 +329,30 @@ impl<A: Appender> AppendSender<A> {
             }
             Err(error) => vec![Outcome::Failed(error); tickets.len()],
         };
-        let error = outcomes.iter().find_map(failure);
-        let (container, budget) = (tickets[0].append.container, &self.map_cache.hosts.budget);
-        if let Some(error) = error {
-            env.count("client_append_failed");
-            state.last_error = Some(error.clone());
-        } else if !outcomes.contains(&Outcome::Stale) {
-            budget.on_success();
-            if tickets[0].is_probe {
-                budget.refund(Purpose::Retry(Some(container)));
+        let (mut state, mut outcomes, mut failing) = (self.state.lock(), outcomes.into_iter(), Vec::new());
+        for tickets in tickets.chunk_by(|a, b| a.append.container == b.append.container) {
+            let (container, own) = (tickets[0].append.container, &outcomes.as_slice()[..tickets.len()]);
+            state.appender.set_clock(container, clock);
+            if let Some(error) = own.iter().find_map(failure) {
+                env.count("client_append_failed");
+                state.last_error = Some(error.clone());
+            } else if !own.contains(&Outcome::Stale) {
+                budget.on_success();
+                if tickets[0].is_probe {
+                    budget.refund(Purpose::Retry(Some(container)));
+                }
             }
+            for (ticket, outcome) in tickets.iter().zip(&mut outcomes) {
+                state.appender.answer(now, *ticket, outcome);
+            }
+            failing.extend(state.appender.probing().pause(container).map(|since| (container, since)));
         }
-        for (ticket, outcome) in tickets.into_iter().zip(outcomes) {
-            state.appender.answer(now, ticket, outcome);
-        }
-        let (errand, failing_since) =
-            (state.appender.take_errand(), state.appender.probing().pause(container));
+        let errand = state.appender.take_errand();
         drop(state);
         if let Some(errand) = errand {
             errand();
         }
-        failing_since.map(|since| (container, since))
+        failing
     }
 
     fn adopt(&self, layout: Result<Layout>) {
@@ -387,7 +393,7 @@ impl<A: Appender> AppendSender<A> {
     }
 }
 
-/// Sends one container's appends, as a datagram if that will do.
+/// Sends one host's appends, as a datagram if that will do.
 fn call(
     map_cache: &SegmentMapCache,
     tickets: &[InFlightAppend],
@@ -401,11 +407,16 @@ fn call(
     {
         return Either::Left(answer);
     }
+    if appends[0].shadow().is_some() {
+        hosts.env.count("shadows_sent");
+    }
     let is_log_only = max_defer == Write::LOG_ONLY;
     let max_defer_ms = if is_log_only { 0 } else { max_defer.as_millis().try_into().unwrap_or(u16::MAX) };
-    let timer = appends[0]
-        .shadow()
-        .map(|_| hosts.time_call(appends[0].container, Duration::from_millis(max_defer_ms.into())));
+    let time = |own: &[Append]| {
+        let (container, max_defer) = (own[0].container, Duration::from_millis(max_defer_ms.into()));
+        (container, own.len(), own[0].shadow().map(|_| hosts.time_call(container, max_defer)))
+    };
+    let containers = Vec::from_iter(appends.chunk_by(|a, b| a.container == b.container).map(time));
     let sent_at = hosts.env.now();
     let sent = hosts.route(need(tickets[0], bytes)).map(|route| {
         let call = if max_defer_ms > 0 || route.is_watched { Peer::call_deferrable } else { Peer::call_with };
@@ -415,35 +426,36 @@ fn call(
     });
     // It is several times as large as a datagram's future, and would make that as large.
     Either::Right(Box::pin(async move {
-        let written = async {
+        let answered = async {
             let (reply, route) = sent?;
             let wait = if max_defer_ms > 0 { Wait::Deferred(max_defer) } else { Wait::Suspicious };
-            let (written, _) = hosts.await_reply(&route, wait, reply).await?;
-            written
-                .outcomes
-                .iter()
-                .find_map(failure)
-                .inspect(|error| hosts.on_failed_append(&route, sent_at, error));
-            Ok(written)
+            Ok((hosts.await_reply(&route, wait, reply).await?.0, route))
         };
-        let written = written.await;
-        if let Some(stop) = timer {
-            stop(&hosts, judge(&written));
+        let answered: Result<(Written, _)> = answered.await;
+        let mut outcomes = answered.as_ref().map_or(&[][..], |(written, _)| &written.outcomes);
+        for (container, appends, timer) in containers {
+            let own = outcomes.split_off(..appends);
+            if let (Some(error), Ok((_, route))) = (own.and_then(|it| it.iter().find_map(failure)), &answered)
+            {
+                hosts.on_failed_append(&route.shared_by(container), sent_at, error);
+            }
+            if let Some(stop) = timer {
+                stop(&hosts, own.map_or(Answer::Failed, judge));
+            }
         }
-        written
+        answered.map(|(written, _)| written)
     }))
 }
 
-fn judge(reply: &Result<Written>) -> Answer {
-    match reply {
-        Ok(written) if written.outcomes.iter().any(is_throttled) => Answer::Throttled,
-        Ok(written)
-            if written.outcomes.iter().any(|it| matches!(it, Outcome::Shadow { behind: true, .. })) =>
-        {
-            Answer::Behind
-        }
-        Ok(written) if written.outcomes.iter().all(|outcome| failure(outcome).is_none()) => Answer::Served,
-        _ => Answer::Failed,
+fn judge(outcomes: &[Outcome]) -> Answer {
+    if outcomes.iter().any(is_throttled) {
+        Answer::Throttled
+    } else if outcomes.iter().any(|it| matches!(it, Outcome::Shadow { behind: true, .. })) {
+        Answer::Behind
+    } else if outcomes.iter().all(|outcome| failure(outcome).is_none()) {
+        Answer::Served
+    } else {
+        Answer::Failed
     }
 }
 
@@ -466,9 +478,7 @@ fn failure(outcome: &Outcome) -> Option<&Error> {
 
 #[test]
 fn a_container_that_is_short_of_room_has_not_failed() {
-    let answers = [Error::Throttled, Error::NoRoom { limit_bytes: 1 }, Error::CutOff].map(|error| {
-        let outcomes = vec![Outcome::Failed(error)];
-        judge(&Ok(Written { outcomes, stamp: Default::default(), later_stamps: Vec::new() }))
-    });
+    let answers = [Error::Throttled, Error::NoRoom { limit_bytes: 1 }, Error::CutOff]
+        .map(|error| judge(&[Outcome::Failed(error)]));
     assert!(answers == [Answer::Throttled, Answer::Throttled, Answer::Failed]);
 }

@@ -11,7 +11,7 @@ use crate::tuning::{
 pub struct Pacing {
     pub linger: Duration,
     pub longest_deferral: Duration,
-    /// A smaller call than this is never deferrable.
+    /// See [`Settings::leisurely_call_bytes`](crate::Settings::leisurely_call_bytes).
     pub leisurely_call_bytes: usize,
     pub window_bytes: usize,
     /// When the flush is expected, if that is known.
@@ -36,11 +36,10 @@ impl Pacing {
         }
     }
 
-    /// Whether `bytes` for each container, if kept any longer, would lose their chance to bypass the log.
-    pub fn is_last_call(self, now: Instant, bytes: usize) -> bool {
+    /// Whether what is gathered, if kept any longer, would lose its chance to bypass the log.
+    pub fn is_last_call(self, now: Instant) -> bool {
         let left = self.flush_at.map(|at| at.saturating_duration_since(now)).unwrap_or_default();
         (LAST_CALL_BEFORE - SCOUTING_TIME..=LAST_CALL_BEFORE).contains(&left)
-            && bytes >= self.leisurely_call_bytes
             && !self.longest_deferral.is_zero()
     }
 

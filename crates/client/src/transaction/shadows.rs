@@ -38,8 +38,12 @@ pub enum Halt {
     Failed(Error),
 }
 
+/// Gives the same for all containers of one host, which share their calls.
+pub type HostKey = Arc<dyn Fn(ContainerId) -> ContainerId + Send + Sync>;
+
 pub struct Shadows {
     who: Enlisted,
+    host_key: HostKey,
     pacing: Pacing,
     map: Arc<StreamMap>,
     outdated: bool,
@@ -53,6 +57,7 @@ pub struct Shadows {
     gathered_bytes: usize,
     window_bytes: usize,
     unacknowledged_bytes: usize,
+    acknowledged_bytes: usize,
     /// When the window last began to fill, or last moved.
     moved_at: Option<Instant>,
     /// From then, nothing is deferrable until all that is queued has been acknowledged.
@@ -67,15 +72,16 @@ pub struct Shadows {
     late_check: Option<Instant>,
     hurry_at: Option<Instant>,
     scout_at: Option<Instant>,
-    /// After the cut-off: when the next group of containers is sent what is gathered, and how many groups are left.
+    /// After the cut-off: when the next group of hosts is sent what is gathered, and how many groups are left.
     next_step: Option<(Instant, u64)>,
     halt: Option<Halt>,
 }
 
 impl Shadows {
-    pub fn new(who: Enlisted, map: Arc<StreamMap>, pacing: Pacing) -> Self {
+    pub fn new(who: Enlisted, map: Arc<StreamMap>, pacing: Pacing, host_key: HostKey) -> Self {
         Self {
             who,
+            host_key,
             pacing,
             map,
             outdated: false,
@@ -87,6 +93,7 @@ impl Shadows {
             gathered_bytes: 0,
             window_bytes: 0,
             unacknowledged_bytes: 0,
+            acknowledged_bytes: 0,
             moved_at: None,
             hurried_since: None,
             is_flushing: false,
@@ -206,13 +213,13 @@ impl Shadows {
         self.is_flushing = !self.is_flushed();
     }
 
-    /// Whether it has had enough for each container that those could store it without their logs.
+    /// How many containers share the output does not matter, since each makes its objects of many participants' events.
     pub fn is_worth_deferring(&self) -> bool {
-        let stored_bytes: usize = self.parts().map(|(_, part)| part.length.0 as usize).sum();
-        let containers = BTreeSet::from_iter(self.lanes.values().map(|lane| lane.part.container)).len();
-        stored_bytes + self.unacknowledged_bytes
-            >= MIN_CUT_OFF_BYTES.max(containers * self.pacing.leisurely_call_bytes)
-            && !self.pacing.longest_deferral.is_zero()
+        self.written_bytes() >= MIN_CUT_OFF_BYTES && !self.pacing.longest_deferral.is_zero()
+    }
+
+    fn written_bytes(&self) -> usize {
+        self.acknowledged_bytes + self.unacknowledged_bytes
     }
 
     /// Sends all that has been gathered, in a few steps and without hurrying the hosts.
@@ -223,13 +230,14 @@ impl Shadows {
         }
     }
 
-    /// A transaction's streams take the containers in the same order, so their calls share packets.
+    /// A transaction's streams take the hosts in the same order, so their calls share packets.
     fn take_step(&mut self, now: Instant, (due, steps_left): (Instant, u64)) {
         if steps_left == 1 {
             return self.stop_gathering(now);
         }
-        for (&segment, lane) in &mut self.lanes {
-            if self.who.txn.0.wrapping_add(lane.part.container.0.into()) % CUT_OFF_STEPS >= steps_left - 1 {
+        for (&segment, lane) in self.lanes.iter_mut().filter(|(_, lane)| !lane.gathered.is_empty()) {
+            let ContainerId(host) = (self.host_key)(lane.part.container);
+            if self.who.txn.0.wrapping_add(host.into()) % CUT_OFF_STEPS >= steps_left - 1 {
                 self.gathered_bytes -= lane.queue(segment, &mut self.queued);
             }
         }
@@ -270,7 +278,7 @@ impl Shadows {
             lanes,
             halt,
             was_throttled: self.was_throttled,
-            ..Self::new(self.who, self.map.clone(), self.pacing)
+            ..Self::new(self.who, self.map.clone(), self.pacing, self.host_key.clone())
         };
     }
 
@@ -282,7 +290,11 @@ impl Shadows {
             let has_time = self.max_defer(now) > CUT_OFF_STEP_PAUSE * CUT_OFF_STEPS as u32;
             return if is_burst && has_time { self.send_rest(now) } else { self.stop_gathering(now) };
         }
-        if self.pacing.is_last_call(now, self.bytes_per_call()) {
+        let is_worth_calls = || {
+            self.gathered_bytes >= MIN_CUT_OFF_BYTES
+                || self.bytes_per_call() >= self.pacing.leisurely_call_bytes
+        };
+        if self.pacing.is_last_call(now) && is_worth_calls() {
             (self.gathering_until, self.extensions) = (Some(now + SCOUTING_TIME), MOST_EXTENSIONS);
             return self.send_scout(now);
         }
@@ -302,7 +314,8 @@ impl Shadows {
 
     fn bytes_per_call(&self) -> usize {
         let gathering = self.lanes.values().filter(|lane| !lane.gathered.is_empty());
-        self.gathered_bytes / BTreeSet::from_iter(gathering.map(|lane| lane.part.container)).len().max(1)
+        self.gathered_bytes
+            / BTreeSet::from_iter(gathering.map(|lane| (self.host_key)(lane.part.container))).len().max(1)
     }
 
     /// One append finds out whether the stream has scaled, while the rest can still go straight to the successors.
@@ -348,6 +361,7 @@ impl Shadows {
         if bytes > 0 {
             self.window_bytes -= bytes;
             self.unacknowledged_bytes -= bytes;
+            self.acknowledged_bytes += bytes;
             self.moved_at = (self.window_bytes > 0).then_some(now);
             self.fill_window(now);
             self.hurried_since = self.hurried_since.filter(|_| self.window_bytes > 0);
@@ -445,6 +459,10 @@ impl Appender for Shadows {
             outgoing_appends.iter_mut().for_each(|outgoing| outgoing.max_defer = Write::LOG_ONLY);
         }
         outgoing_appends
+    }
+
+    fn is_worth_holding(&self) -> bool {
+        self.written_bytes() >= self.pacing.leisurely_call_bytes
     }
 
     fn answer(&mut self, now: Instant, ticket: InFlightAppend, outcome: Outcome) {

@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{
@@ -38,7 +39,7 @@ struct Store {
 impl Store {
     fn new(cuts: &[u64], pacing: Pacing) -> (Self, Shadows) {
         let epochs = Epochs::new(cuts);
-        let shadows = Shadows::new(WHO, epochs.latest(), pacing);
+        let shadows = Shadows::new(WHO, epochs.latest(), pacing, Arc::new(|container| container));
         (Self { epochs, shadows: BTreeMap::new() }, shadows)
     }
 

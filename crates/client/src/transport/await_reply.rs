@@ -207,6 +207,11 @@ impl State {
 }
 
 impl Route {
+    /// For another container whose appends have gone in the same call.
+    pub fn shared_by(&self, container: ContainerId) -> Self {
+        Self { peer: self.peer.clone(), container: Some(container), ..*self }
+    }
+
     /// Gives an error once a direct request's container has another owner, or a former gateway has left the routes. A
     /// relay looks after its own requests, and a connection that is in use is closed when its host leaves.
     fn is_in_vain(&self, state: &State) -> Option<Error> {

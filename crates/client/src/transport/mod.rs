@@ -453,6 +453,11 @@ impl Hosts {
         }
     }
 
+    /// See [`Routing::host_key`].
+    pub fn host_key(&self, container: ContainerId) -> ContainerId {
+        self.state.lock().routing.host_key(container)
+    }
+
     /// A container to hold the appends that `slow` has kept waiting, if it is late.
     pub fn holder_instead_of(&self, slow: ContainerId, waited: Duration) -> Option<ContainerId> {
         let state = self.state.lock();

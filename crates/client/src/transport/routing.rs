@@ -88,6 +88,12 @@ impl Routing {
         self.owners.get(&container)
     }
 
+    /// The same for all containers of one host, which is known by the first of them.
+    pub fn host_key(&self, container: ContainerId) -> ContainerId {
+        let route = self.owner(container).and_then(|host| self.routes.hosts().get(host));
+        route.and_then(|it| it.containers.first()).copied().unwrap_or(container)
+    }
+
     pub fn gateway(&mut self, health: &Health, dice: impl FnOnce() -> u64) -> Address {
         if self.gateway.is_none() {
             self.gateway = self.choose(health, |_| true, dice());

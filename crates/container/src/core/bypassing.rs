@@ -89,10 +89,10 @@ impl Core {
         self.overload.is_acute() && gathered_bytes > self.smallest_object_bytes() as f64
     }
 
-    /// Held appends that come to less take the log.
+    /// Held appends that come to less take the log. A host's containers divide its output, and that must send no more there.
     pub fn smallest_object_bytes(&self) -> u64 {
         let share = if self.avoids_log() { SMALLEST_OBJECT_SHARE_WHEN_BEHIND } else { SMALLEST_BYPASS_SHARE };
-        self.settings.object_bytes / share
+        self.settings.object_bytes / share / u64::from(self.settings.containers.max(1))
     }
 
     /// If it is given back, the log refuses it, and it is pulled again.

@@ -43,4 +43,5 @@ mod terminals_first;
 mod true_answers;
 mod unruly_participant;
 mod vouchers;
+mod wide_output;
 mod wrong_clocks;
