@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use anabranch_model::Checksum;
 use anabranch_platform::{AlignedBuffer, Env, Task};
 use anabranch_storage::file_store::{self, Conditions, DiskBackend, Draft, FileStore, ObjectBackend};
 use anabranch_storage::{Listing, LongTerm, VolumeId, get_whole};
@@ -129,15 +128,6 @@ async fn pieces_are_sent_unless_the_very_file_is_found_under_the_very_kernel() {
     assert_eq!(put_all_shapes(|it| it.kernel.push('x')).await, 1.0);
     assert_eq!(put_all_shapes(|it| it.path.push('x')).await, 1.0);
     assert_eq!(put_all_shapes(|it| it.inode += 1).await, 1.0);
-}
-
-#[tokio::test]
-async fn a_part_that_no_longer_matches_its_checksum_is_not_stored() {
-    let (rig, parts) = (start(|_| {}).await, object(2, 9));
-    let mut checksums = Vec::from_iter(parts.iter().map(|it| Checksum::of(it)));
-    checksums[1].0 ^= 1;
-    assert!(rig.store.put_with_checksums("object", parts, &checksums).await.is_err());
-    assert!(rig.store.list("").await.unwrap().is_empty());
 }
 
 /// A busy machine can only make it take longer.

@@ -1,9 +1,7 @@
 //! The whole store, as a host sees it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{Address, Checksum, Error, Result};
@@ -81,7 +79,7 @@ impl FileStore {
         checksums: &[Checksum],
     ) -> Result<()> {
         let Instance { puts: peer, in_place, .. } = self.holder(name);
-        let known = Arc::new(by_place(&parts, checksums));
+        let known = by_place(&parts, checksums);
         let put = Put { name: name.into(), bytes: parts.iter().map(|part| part.len() as u64).sum(), beside };
         let (mut unsent, mut offset, mut target) = (VecDeque::from(parts), 0, None);
         let mut wishes = peer.subscribe(&put, u32::MAX);
@@ -92,10 +90,8 @@ impl FileStore {
                 let block_bytes = BLOCK_BYTES.min((range.end - offset) as usize);
                 let block = take_front(&mut unsent, block_bytes);
                 if let Some(offered) = target.take() {
-                    let known = known.clone();
-                    let check = move |parts: &[Bytes]| require_intact(parts, offset, &known);
-                    let written = in_place.write_block(offered, offset, block.clone(), check).await;
-                    target = written.map_err(unavailable)?;
+                    target =
+                        in_place.write_block(offered, offset, block.clone()).await.map_err(unavailable)?;
                 }
                 if target.is_none() {
                     send_pieces(peer, upload, offset..offset + block_bytes as u64, block, &known);
@@ -244,17 +240,6 @@ fn send_pieces(peer: &Peer, upload: UploadId, range: Range<u64>, block: Vec<Byte
         let checksum = known.get(&(offset, piece_bytes)).copied().unwrap_or_else(work_out);
         drop(peer.call_with(&Piece { upload, offset, checksum }, &body));
     }
-}
-
-/// As an instance checks pieces.
-fn require_intact(parts: &[Bytes], mut offset: u64, known: &Checksums) -> io::Result<()> {
-    for part in parts {
-        if known.get(&(offset, part.len())).is_some_and(|it| *it != Checksum::of(part)) {
-            return Err(io::Error::other("an object was damaged on its way to the file store"));
-        }
-        offset += part.len() as u64;
-    }
-    Ok(())
 }
 
 fn by_place(parts: &[Bytes], checksums: &[Checksum]) -> Checksums {

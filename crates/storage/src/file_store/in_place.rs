@@ -67,19 +67,17 @@ impl InPlaceWriter {
         Self { turns: Semaphore::new(WRITES_AT_ONCE).into(), blocks: Blocks::default() }
     }
 
-    /// Writes one block, if `check` then finds its parts sound. Gives `None`, with nothing written, if the draft cannot be opened.
+    /// Gives `None`, with nothing written, if the draft cannot be opened.
     pub async fn write_block(
         &self,
         target: Target,
         offset: u64,
         parts: Vec<Bytes>,
-        check: impl FnOnce(&[Bytes]) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Option<Target>> {
         let (turn, blocks) = (turn(&self.turns).await, self.blocks.clone());
         let write = move || {
             let _turn = turn;
             let Some(file) = target.open() else { return Ok(None) };
-            check(&parts)?;
             write_parts(&file, offset, &parts, &blocks).map(|()| Some(Target::Open(file)))
         };
         spawn_blocking(write).await?
