@@ -43,11 +43,20 @@ fn bench(toml: &str, arguments: &str) -> (i32, Value) {
 
 #[test]
 fn every_event_gets_through_aborts_a_crash_and_a_pause() {
-    let (code, report) = bench(MEDLEY, "run workload.toml --store kafka");
+    run_medley("kafka", 2);
+}
+
+#[test]
+fn every_event_gets_through_the_stores_own_listeners() {
+    run_medley("anabranch-as-kafka", 4);
+}
+
+fn run_medley(store: &str, struck: usize) {
+    let (code, report) = bench(MEDLEY, &format!("run workload.toml --store {store}"));
     assert_eq!(code, 0, "{} {}", report["violations"], report["misses"]);
     assert_eq!(report["events_verified"], report["events_sent"]);
     assert_eq!(report["widest_commit_segments"], 7);
-    assert_eq!(report["faults"].as_array().unwrap().len(), 2);
+    assert_eq!(report["faults"].as_array().unwrap().len(), struck);
     assert!(report["transactions_not_committed"].as_u64().unwrap() > 0);
 }
 

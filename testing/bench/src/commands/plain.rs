@@ -52,7 +52,7 @@ impl Plain {
             }
             #[cfg(feature = "kafka")]
             _ => {
-                let settings = kafka::Settings::new(store, &self.store.kafka_set)?;
+                let settings = kafka::Settings::new(store, self.site.registry, &self.store.kafka_set)?;
                 let (site, subject) = kafka::Plain::start(&workload, settings, &folder)?;
                 plain::run(&workload, store, site, &subject, limit)?
             }

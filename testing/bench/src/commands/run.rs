@@ -63,7 +63,10 @@ impl Run {
             workload.client_machines == 0,
             "client_machines > 0 needs `servers`, `load` and `merge`; see --help"
         );
-        ensure!(!self.tls || self.store.store == Store::Anabranch, "--tls is only for Anabranch");
+        ensure!(
+            !self.tls || self.store.store == Store::Anabranch,
+            "--tls is only for Anabranch's own clients"
+        );
         let history = match self.store.store {
             Store::Anabranch => self.on_anabranch(&workload)?,
             #[cfg(feature = "kafka")]
@@ -84,7 +87,8 @@ impl Run {
     fn on_kafka(&self, workload: &Arc<Workload>) -> Result<History> {
         raise_file_limit()?;
         let (StoreArgs { store, kafka_set }, folder) = (&self.store, self.site.folder()?);
-        let history = kafka::run(workload, kafka::Settings::new(*store, kafka_set)?, &folder);
+        let history =
+            kafka::run(workload, kafka::Settings::new(*store, self.site.registry, kafka_set)?, &folder);
         if let Some(destination) = self.history.as_ref().filter(|_| folder.join("logs").exists()) {
             keep_logs(&folder, destination)?;
         }

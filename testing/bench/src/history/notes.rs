@@ -65,12 +65,19 @@ impl Notes {
 pub enum Store {
     #[default]
     Anabranch,
+    /// Through its Kafka listeners, with the clients and the settings that Kafka gets.
+    AnabranchAsKafka,
     /// Syncs every write before it is acknowledged.
     Kafka,
     KafkaNoFsync,
 }
 
 impl Store {
+    /// Whether the servers are Kafka's brokers.
+    pub fn is_kafka(self) -> bool {
+        matches!(self, Self::Kafka | Self::KafkaNoFsync)
+    }
+
     /// What it does not promise, and is therefore not held to.
     pub fn not_counted(self) -> &'static [&'static str] {
         const KAFKA: &[&str] = &[
@@ -81,6 +88,7 @@ impl Store {
         ];
         match self {
             Self::Anabranch => &[],
+            Self::AnabranchAsKafka => &KAFKA[1..3],
             Self::Kafka => &KAFKA[1..],
             Self::KafkaNoFsync => KAFKA,
         }

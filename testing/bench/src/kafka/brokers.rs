@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
 use super::Settings;
+use crate::history::Store;
 use crate::servers::Site;
 use crate::workload::CONTROLLERS;
 
@@ -54,7 +55,7 @@ fn start_one(index: usize, port: &Port, voters: &[Port], settings: &Settings, ru
         "controller.listener.names=CONTROLLER".into(),
         format!("log.dirs={}", folder.display()),
     ];
-    let whose: &[_] = if settings.fsync { &["broker", "fsync"] } else { &["broker"] };
+    let whose: &[_] = if settings.store == Store::Kafka { &["broker", "fsync"] } else { &["broker"] };
     lines.extend(settings.of(whose).iter().map(|(name, value)| format!("{name}={value}")));
     let properties = run.join(format!("logs/{name}.properties"));
     fs::write(&properties, lines.join("\n"))?;
@@ -72,6 +73,7 @@ fn start_one(index: usize, port: &Port, voters: &[Port], settings: &Settings, ru
         role: Role::LogServer,
         index,
         name,
+        kafka: Some(address.clone()),
         address,
         http: None,
         folder,

@@ -15,6 +15,7 @@ use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 
 use super::producer::{Producer, Producers};
 use super::{Settings, brokers};
+use crate::history::Store;
 use crate::meter::Counters;
 use crate::servers::{self, Site};
 use crate::workload::Workload;
@@ -43,10 +44,13 @@ pub struct Topics {
 
 impl Cluster {
     pub fn start(workload: &Workload, settings: Settings, folder: &Path) -> Result<(Site, Arc<Self>)> {
-        let mut site = brokers::start(workload.hosts, &settings, folder)?;
+        let mut site = match settings.store {
+            Store::AnabranchAsKafka => Site::with_listeners(workload, folder, settings.registry)?,
+            _ => brokers::start(workload.hosts, &settings, folder)?,
+        };
         let producers = Producers::start(&settings, folder)?;
-        let addresses =
-            servers::list(&site.nodes.iter().map(|node| node.address.clone()).collect::<Vec<_>>());
+        let brokers = Vec::from_iter(site.nodes.iter().filter_map(|node| node.kafka.clone()));
+        let addresses = servers::list(&brokers);
         let admin: AdminClient<_> = ClientConfig::new().set("bootstrap.servers", &addresses).create()?;
         wait_for("the brokers", || {
             for node in &mut site.nodes {
@@ -55,7 +59,7 @@ impl Cluster {
                 }
             }
             let known = admin.inner().fetch_metadata(None, LOOK_WITHIN).map_or(0, |all| all.brokers().len());
-            Ok((known == site.nodes.len()).then_some(()))
+            Ok((known == brokers.len()).then_some(()))
         })?;
         let folders = site.nodes.iter().map(|node| node.folder.clone()).collect();
         Ok((site, Arc::new(Self { settings, addresses, producers, folders, admin })))
@@ -102,6 +106,10 @@ fn all_done(results: Vec<TopicResult>) -> Result<()> {
 impl Topics {
     pub fn name(&self, stream: u32) -> String {
         format!("{}-{stream}", self.prefix)
+    }
+
+    pub fn store(&self) -> Store {
+        self.cluster.settings.store
     }
 
     pub fn partitions(&self, stream: u32) -> i32 {

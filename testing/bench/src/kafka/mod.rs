@@ -1,4 +1,4 @@
-//! Real Kafka brokers in place of the store, for comparison. See `docs/comparisons.md`.
+//! Kafka's clients, against real brokers for comparison, or against the store's listeners. See `docs/comparisons.md`.
 //!
 //! Only the clients are different. The events, the measuring, the faults, the checker and the report are a run's own.
 //! Kafka's clients block, so each terminal instance, worker and reader is a thread.
@@ -75,7 +75,7 @@ fn refuse_what_cannot_be_honoured(workload: &Workload) -> Result<()> {
     let refused: Vec<_> =
         refusals.into_iter().filter_map(|(applies, what)| applies.then_some(what)).collect();
     if !refused.is_empty() {
-        bail!("Kafka cannot be run with {}", refused.join("; nor with "));
+        bail!("Kafka's clients cannot be run with {}", refused.join("; nor with "));
     }
     Ok(())
 }

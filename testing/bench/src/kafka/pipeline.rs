@@ -16,7 +16,6 @@ use crate::clock::Clock;
 use crate::events::Generator;
 use crate::history::{Ending, History, Reader, Target};
 use crate::link::Cue;
-use crate::workload::Workload;
 
 const NOTICE: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
@@ -68,7 +67,7 @@ pub fn run(topics: &Topics, cue: &dyn Fn(Cue)) -> Result<History> {
         clock.sleep_until(Duration::ZERO);
         let at_zero_s = topics.clients_cpu_s();
         let drained =
-            direct(workload, clock, scene, cue, || terminals.iter().all(ScopedJoinHandle::is_finished));
+            direct(topics, clock, scene, cue, || terminals.iter().all(ScopedJoinHandle::is_finished));
         cue(Cue::Stop);
         scene.stopped.store(true, SeqCst);
         history.notes.ending = Some(Ending { at: clock.now(), drained, parts: 1 });
@@ -87,18 +86,19 @@ pub fn run(topics: &Topics, cue: &dyn Fn(Cue)) -> Result<History> {
 
 /// Tells whether the pipeline drained in time. The run also stays for any fault that is left.
 fn direct(
-    workload: &Workload,
+    topics: &Topics,
     clock: &Clock,
     scene: &Scene,
     cue: &dyn Fn(Cue),
     answered: impl Fn() -> bool,
 ) -> bool {
+    let workload = &topics.workload;
     let (mut waiting, mut progress_at) = ((0..workload.faults.len()).collect::<Vec<_>>(), PROGRESS_EVERY);
     let mut down_until = vec![Duration::ZERO; workload.hosts as usize];
     loop {
         let now = clock.now().time();
         for index in waiting.extract_if(.., |index| workload.faults[*index].at <= now) {
-            cue(Cue::Fault { index, targets: strike(workload, index, now, &mut down_until) });
+            cue(Cue::Fault { index, targets: strike(topics, index, now, &mut down_until) });
         }
         let all_answered = answered();
         let [sent, entered, at_tails, at_end] =
@@ -120,14 +120,17 @@ fn direct(
 }
 
 /// Each broker leads an even share of stream 0, so any will do that no other fault is holding down.
-fn strike(workload: &Workload, index: usize, now: Duration, down_until: &mut [Duration]) -> Vec<Target> {
+fn strike(topics: &Topics, index: usize, now: Duration, down_until: &mut [Duration]) -> Vec<Target> {
+    let workload = &topics.workload;
     let (fault, mut brokers) = (workload.faults[index], (0..down_until.len()).collect::<Vec<_>>());
     brokers.sort_by_key(|&broker| {
         (down_until[broker] > now, workload.draw("targets", [index as u64, broker as u64]))
     });
     brokers.truncate(fault.count as usize);
     brokers.iter().for_each(|&broker| down_until[broker] = down_until[broker].max(now + fault.lasts));
-    brokers.into_iter().map(|broker| Target::Log(broker as u32)).collect()
+    // A broker is both a host and a log server.
+    let hosts = brokers.iter().filter(|_| !topics.store().is_kafka()).map(|it| Target::Owner(*it as u32));
+    hosts.chain(brokers.iter().map(|it| Target::Log(*it as u32))).collect()
 }
 
 fn join<T>(thread: ScopedJoinHandle<T>) -> T {

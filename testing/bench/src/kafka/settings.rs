@@ -6,13 +6,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 
 use crate::history::Store;
+use crate::servers::Registry;
 
 const PUBLISHED: &str = include_str!("../../kafka/settings.properties");
 
 pub struct Settings {
     /// By whose they are, and then by name.
     values: BTreeMap<String, BTreeMap<String, String>>,
-    pub fsync: bool,
+    pub store: Store,
+    /// Only Anabranch has one.
+    pub registry: Registry,
     pub warm_up: Duration,
     pub warm_up_events_per_s: f64,
     pub brokers_java: Vec<String>,
@@ -20,7 +23,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn new(store: Store, overrides: &[String]) -> Result<Self> {
+    pub fn new(store: Store, registry: Registry, overrides: &[String]) -> Result<Self> {
         let mut values = BTreeMap::<String, BTreeMap<String, String>>::new();
         let published = PUBLISHED.lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
         for line in published {
@@ -39,14 +42,7 @@ impl Settings {
             values["run"]["warm_up_events_per_s"].parse().context("run.warm_up_events_per_s")?;
         let [brokers_java, producers_java] = ["brokers_java", "producers_java"]
             .map(|name| values["run"][name].split_whitespace().map(String::from).collect());
-        Ok(Self {
-            values,
-            fsync: store == Store::Kafka,
-            warm_up,
-            warm_up_events_per_s,
-            brokers_java,
-            producers_java,
-        })
+        Ok(Self { values, store, registry, warm_up, warm_up_events_per_s, brokers_java, producers_java })
     }
 
     /// Where several have the same setting, the last one's counts.

@@ -162,7 +162,7 @@ impl Report {
     fn over_limits(&self, workload: &Workload) -> Vec<String> {
         let (limits, measured) = (workload.limits, &self.latencies);
         let megabytes = |bytes: u64| bytes as f64 / 1e6;
-        let log_budget_bytes = workload.log_budget_bytes.filter(|_| self.store == Store::Anabranch);
+        let log_budget_bytes = workload.log_budget_bytes.filter(|_| !self.store.is_kafka());
         let rows = [
             ("ack_p99_ms", measured.ack_p99_ms, limits.ack_p99.map(millis)),
             ("ack_p999_ms", measured.ack_p999_ms, limits.ack_p999.map(millis)),

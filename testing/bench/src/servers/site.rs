@@ -53,13 +53,29 @@ pub struct Site {
 
 impl Site {
     pub fn whole(workload: &Workload, folder: &Path, registry: Registry, secure: bool) -> Result<Self> {
+        Self::start(workload, folder, registry, secure, None)
+    }
+
+    /// Each host serves Kafka's clients too.
+    #[cfg(feature = "kafka")]
+    pub fn with_listeners(workload: &Workload, folder: &Path, registry: Registry) -> Result<Self> {
+        Self::start(workload, folder, registry, false, Some(Vec::new()))
+    }
+
+    fn start(
+        workload: &Workload,
+        folder: &Path,
+        registry: Registry,
+        secure: bool,
+        kafka: Option<Vec<Address>>,
+    ) -> Result<Self> {
         require_etcd_for_zone_faults(workload, registry)?;
         let (hosts, zones, etcd) =
             (workload.hosts as usize, workload.zones as usize, registry == Registry::Etcd);
         let (mut flags, mut ports) = (flags(workload), Vec::new());
         let mut counters = serve_counters(&mut flags, &mut ports, !etcd, secure)?;
         let mut cluster =
-            Plan { hosts, zones, etcd, secure, flags, ..Plan::new(binary()?, folder) }.start()?;
+            Plan { hosts, zones, etcd, secure, flags, kafka, ..Plan::new(binary()?, folder) }.start()?;
         let nodes = std::mem::take(&mut cluster.nodes);
         let file_stores = nodes.iter().filter(|node| node.role == Role::FileStore).count() as u64;
         let certs = cluster.certs.clone().map(MachineCerts::load).transpose()?;
