@@ -56,6 +56,8 @@ Streams restores to the changelog's end, and only then reads its input's offsets
 | Fence a lost member's producer | A consumer that was dropped for being slow aborts and goes on in Kafka. Here it would get a fatal error. |
 | **Doom it** | A program that closes its consumer before it commits is refused. |
 
+At first an assignment also waited for every remaining member's transaction that had sent offsets. franz-go's `TestTxnEtl` then hung until a timeout in two runs of seven ([bug 2041](bugs/2041-rebalance-waits-for-its-own-member.md)). Now it waits only if the partition moves.
+
 A doomed transaction still takes batches, and can be aborted as usual. It is one write to the log, and waits for no container.
 
 The plan also had every end offset come from a new cut, so that it would wait for decided merges. That is not needed: a commit to an open stream is answered only once it is merged, and topics are now open from their creation.

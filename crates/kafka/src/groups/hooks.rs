@@ -7,13 +7,14 @@
 //!
 //! | the transaction's consumer | the transaction |
 //! | --- | --- |
-//! | is still a member | is waited for, if it has sent offsets. Otherwise its consumer has committed before giving up a partition. |
+//! | is still a member | is waited for, if it has sent offsets of a partition that another member now gets |
 //! | is gone | is doomed, with offsets or without, since a punctuation changes state and sends none |
 //!
+//! No other is waited for, since a client may end its transaction only once its own rebalance is over.
 //! A member is tied to its producer by the offsets that it has sent. A thread of Streams may punctuate before it has sent
 //! any, so its transactional id is also worked out from what it joined with.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anabranch_client::TxnStatus;
@@ -23,7 +24,7 @@ use kafka_protocol::ResponseError as Code;
 use serde::{Deserialize, Serialize};
 
 use super::StoredMember;
-use super::subscription::streams_transactional_id;
+use super::subscription::{assigned_partitions, streams_transactional_id};
 use crate::broker::Broker;
 use crate::coordinators::{Change, Shard, Tables, Turn};
 use crate::failure::{Failure, Outcome};
@@ -71,14 +72,37 @@ pub async fn before_assignment(
     broker: &Arc<Broker>,
     shard: &Arc<Shard>,
     group: &str,
+    members: &[StoredMember],
     gone: &[StoredMember],
 ) -> Outcome<()> {
     let threads = Vec::from_iter(gone.iter().filter_map(|member| streams_transactional_id(group, member)));
     let threads = threads.iter().filter(|id| id.len() <= MAX_ID_BYTES);
     try_join_all(threads.map(|id| remote::doom(broker, id, None))).await?;
-    let is_gone = |(_, row): &Sent| gone.iter().any(|member| member.id == row.member);
-    let of_members = rows(shard, group, |row| !row.member.is_empty());
-    try_join_all(of_members.iter().map(|sent| settle(broker, shard, sent, is_gone(sent)))).await.map(drop)
+    let is_gone = |row: &SentOffsets| gone.iter().any(|member| member.id == row.member);
+    let moving = senders_of_moving_partitions(&rows(shard, group, |row| !row.member.is_empty()), members);
+    let in_the_way = rows(shard, group, |row| is_gone(row) || moving.contains(&row.member));
+    try_join_all(in_the_way.iter().map(|sent| settle(broker, shard, sent, is_gone(&sent.1)))).await.map(drop)
+}
+
+/// The members that have offsets pending for a partition which another is assigned, or may be.
+fn senders_of_moving_partitions(sent: &[Sent], members: &[StoredMember]) -> BTreeSet<String> {
+    let mut senders = BTreeMap::<_, Vec<_>>::new();
+    for (_, row) in sent {
+        for (topic, index) in &row.pending {
+            senders.entry((topic.as_bytes(), *index)).or_default().push(&row.member);
+        }
+    }
+    let mut moving = BTreeSet::new();
+    for member in members {
+        let Some(topics) = assigned_partitions(member.assignment.clone()) else {
+            return sent.iter().map(|(_, row)| row.member.clone()).collect();
+        };
+        let partitions =
+            topics.iter().flat_map(|(topic, all)| all.iter().map(move |index| (&topic[..], *index)));
+        let of_own = partitions.flat_map(|partition| senders.get(&partition).into_iter().flatten());
+        moving.extend(of_own.filter(|sender| ***sender != member.id).map(|sender| (*sender).clone()));
+    }
+    moving
 }
 
 async fn settle(broker: &Broker, shard: &Arc<Shard>, sent: &Sent, is_gone: bool) -> Outcome<()> {

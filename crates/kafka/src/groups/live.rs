@@ -152,7 +152,7 @@ async fn store(
     if !gone.is_empty() || group.phase == Phase::Stable && !changes.is_empty() {
         drop(shard.lock(name).await);
         shard.confirm().await?;
-        before_assignment(broker, shard, name, &gone).await?;
+        before_assignment(broker, shard, name, members, &gone).await?;
     }
     changes.extend(gone.iter().map(|member| Change::delete::<StoredMember>(&key(member))));
     let written = shard.lock(name).await.write(changes);

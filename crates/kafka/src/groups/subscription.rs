@@ -1,4 +1,4 @@
-//! What a consumer says of itself when it joins. The rebalance protocol passes it on unread.
+//! What a consumer says of itself when it joins, and what it is assigned. The rebalance protocol passes both on unread.
 
 use bytes::{Buf, Bytes};
 
@@ -7,12 +7,26 @@ use super::StoredMember;
 /// Gives the topics that it reads, and leaves `metadata` at what follows them. This much is the same in every version.
 pub fn take_topics(metadata: &mut Bytes) -> Option<Vec<Bytes>> {
     metadata.try_get_i16().ok()?;
-    let count = metadata.try_get_i32().ok()?;
-    let take_topic = |_| {
-        let length = usize::from(metadata.try_get_u16().ok()?);
-        (length <= metadata.len()).then(|| metadata.split_to(length))
-    };
-    (0..count).map(take_topic).collect()
+    (0..metadata.try_get_i32().ok()?).map(|_| take_name(metadata)).collect()
+}
+
+/// `None` if it is not a consumer's. This much is the same in every version, too.
+pub fn assigned_partitions(mut assignment: Bytes) -> Option<Vec<(Bytes, Vec<i32>)>> {
+    let mut partitions = Vec::new();
+    if !assignment.is_empty() {
+        assignment.try_get_i16().ok()?;
+        for _ in 0..assignment.try_get_i32().ok()? {
+            let topic = take_name(&mut assignment)?;
+            let indexes = (0..assignment.try_get_i32().ok()?).map(|_| assignment.try_get_i32().ok());
+            partitions.push((topic, indexes.collect::<Option<_>>()?));
+        }
+    }
+    Some(partitions)
+}
+
+fn take_name(bytes: &mut Bytes) -> Option<Bytes> {
+    let length = usize::from(bytes.try_get_u16().ok()?);
+    (length <= bytes.len()).then(|| bytes.split_to(length))
 }
 
 /// The transactional id that goes with a thread of Kafka Streams. It is made of the group, the process and the thread.

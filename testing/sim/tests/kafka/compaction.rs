@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anabranch_client::{Compaction, Position, ReadOptions, Start, StoredEvent};
 use anabranch_sim::Process;
-use anabranch_sim::kafka::{Sequence, fetch_request, keyed_batch, produce};
+use anabranch_sim::kafka::{Protocol, Sequence, Transactor, fetch_request, keyed_batch, produce};
 use anabranch_world::World;
 use bytes::Bytes;
 use futures::future::join_all;
@@ -243,5 +243,27 @@ fn no_offset_changes_and_no_latest_record_is_lost_in_a_storm_with_compaction() {
                 assert!(site.consume(partition, 0).await == (expected, 4 * i64::from(BATCHES)));
             }
         });
+    });
+}
+
+#[test]
+fn a_transaction_that_is_open_through_a_pass_and_a_scale_follows_what_has_been_compacted() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 1).await;
+        let _compactors = site.compact(200 * SECOND).await;
+        let mut producer = Transactor::new(&site.cluster, "app", Protocol::New);
+        (producer.key, producer.timeout_ms) = (Some("a".into()), 600_000);
+        producer.init().await.unwrap();
+        producer.send(TOPIC, 0, &["1", "2"]).await.unwrap();
+        producer.commit().await.unwrap();
+        assert_eq!(producer.send(TOPIC, 0, &["3"]).await, Ok(vec![2]));
+        site.scale(3).await;
+        site.produce(0, &[batch_of(None, "b=1")]).await;
+        site.await_pass().await;
+        assert_eq!(site.consume(0, 0).await, (kept(&[(1, "a=2"), (2, "b=1")]), 3));
+        producer.send(TOPIC, 0, &["4"]).await.unwrap();
+        producer.commit().await.unwrap();
+        site.await_pass().await;
+        assert_eq!(site.consume(0, 0).await, (kept(&[(2, "b=1"), (4, "a=4")]), 5));
     });
 }

@@ -5,6 +5,7 @@
 
 use anabranch_sim::kafka::{Member, Protocol, Transactor};
 use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
 
 use super::site::{Site, TOPIC};
 use super::transactions::{in_both_protocols, started, values};
@@ -158,4 +159,42 @@ fn a_late_copy_of_a_transactions_offsets_does_not_move_the_next_ones_back() {
         producer.commit().await.unwrap();
         assert_eq!(member.committed(TOPIC, INPUT).await, Ok(3));
     });
+}
+
+/// franz-go ends a transaction only after a heartbeat, and sends none while it rebalances.
+#[test]
+fn a_rebalance_waits_only_for_the_offsets_of_partitions_that_move() {
+    in_both_protocols(async |site, protocol| {
+        let (mut member, mut producer) = first_owner(site, protocol, None).await;
+        handle(&mut member, &mut producer, 2).await;
+        let mut newcomer = Member::new(&site.cluster, "app");
+        for (own, others) in [(INPUT, 2), (2, INPUT)] {
+            // A member that says something new of itself begins a rebalance.
+            newcomer.metadata = vec![own as u8].into();
+            let rejoin = async {
+                member.keep_beating().await;
+                member.join().await
+            };
+            assert_eq!(tokio::join!(newcomer.join(), rejoin), (Ok(()), Ok(())));
+            let assignments = vec![assignment(&member, own), assignment(&newcomer, others)];
+            let request = member.sync_request(0).with_assignments(assignments);
+            let mut sync = std::pin::pin!(member.ask(&request, 5, |it| it.error_code));
+            let early = site.cluster.env.timeout(5 * SECOND, &mut sync).await;
+            assert_eq!(early.as_ref().map(|it| it.error_code), (own == INPUT).then_some(0));
+            if early.is_none() {
+                producer.commit().await.unwrap();
+                assert_eq!(sync.await.error_code, 0);
+            }
+        }
+    });
+}
+
+/// As a consumer's assignor gives it.
+fn assignment(member: &Member, partition: i32) -> SyncGroupRequestAssignment {
+    let topic = [&(TOPIC.len() as u16).to_be_bytes()[..], TOPIC.as_bytes()].concat();
+    let bytes =
+        [&b"\0\x03\0\0\0\x01"[..], &topic, b"\0\0\0\x01", &partition.to_be_bytes(), b"\xff\xff\xff\xff"];
+    SyncGroupRequestAssignment::default()
+        .with_member_id(member.id.clone())
+        .with_assignment(bytes.concat().into())
 }
