@@ -1,4 +1,4 @@
-.PHONY: build build-audit build-guided build-kafka profile check demo dist test test-programs test-docs test-real test-simulated test-pytest test-audit test-kafka test-python test-upgrade audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
+.PHONY: build build-audit build-guided build-kafka profile check demo dist test test-programs test-docs test-real test-simulated test-pytest test-audit test-kafka test-kafka-quick test-python test-upgrade audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
@@ -63,6 +63,9 @@ test-real:
 
 test-pytest:
 	umask 022; cd python && $(VENV)/pytest --numprocesses auto $(PYTEST)
+
+test-kafka-quick:
+	testing/kafka/run --quick
 
 test-audit:
 	umask 022; target/debug/anabranch-audit run --python $(VENV)/python --seed 2 --faults 6

@@ -3,6 +3,8 @@
 confluent-kafka speaks the old protocol, and the others that of KIP-890. One JVM of each kind runs at a time, but for Streams.
 """
 
+import os
+import re
 import signal
 import subprocess
 import time
@@ -13,10 +15,11 @@ from typing import Any
 
 import pytest
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
-from conftest import JAVA, TARGET, Cluster
+from conftest import CLIENTS, Cluster, java, wait_until
 from test_clients import read_all
 
 PARTITIONS = 4
+COORDINATORS = "kafka-listeners.coordinators"
 
 
 def fill(cluster: Cluster, numbers: range, pause_s: float = 0) -> None:
@@ -34,28 +37,20 @@ def output(cluster: Cluster) -> list[int]:
     return [int(it.value()) for it in read_all(cluster, "out", PARTITIONS)]
 
 
-def wait_for(what: str, holds: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + 400
-    while not holds():
-        assert time.monotonic() < deadline, f"{what} has not come"
-        time.sleep(1)
-
-
 @contextmanager
-def java(jars: str, words: str, log: Path) -> Iterator[subprocess.Popen[bytes]]:
-    """It is killed at the end."""
-    command = [
-        *JAVA,
-        f"-Djava.io.tmpdir={log.parent}",
-        "-cp",
-        f"{TARGET}/kafka-clients/{jars}/*",
-        *words.split(),
-    ]
+def running(jars: str, words: str, log: Path) -> Iterator[subprocess.Popen[bytes]]:
+    """It is killed at the end. The libraries that it unpacks go beside its log."""
+    program, *command = [*java(jars, words.split()[0]), *words.split()[1:]]
+    command = [program, f"-Djava.io.tmpdir={log.parent}", *command]
     with log.open("ab") as file, subprocess.Popen(command, stdout=file, stderr=file) as process:
         try:
             yield process
         finally:
             process.kill()
+
+
+def await_output(cluster: Cluster, least: int, process: subprocess.Popen[bytes]) -> None:
+    wait_until(lambda: process.poll() is not None or len(output(cluster)) >= least)
 
 
 @pytest.fixture
@@ -114,7 +109,7 @@ def test_confluent_kafka_copies_exactly_once_through_faults(pipeline: Cluster) -
         Consumer({"bootstrap.servers": pipeline.brokers, **settings}),
     )
     consumer.subscribe(["in"])
-    with pipeline.faults("out") as struck:
+    with pipeline.faults("in", "out", COORDINATORS) as struck:
         while copied < count:
             messages, turn = [it for it in consumer.consume(100, 1) if not it.error()], turn + 1
             if not messages:
@@ -152,10 +147,10 @@ def test_the_copier_is_exact_through_faults_its_own_aborts_and_a_crash(
         "--input-partition 0 --output-topic out --consumer-group app --transactional-id copier --transaction-size 40 "
         "--enable-random-aborts --group-mode --use-group-metadata"
     )
-    with pipeline.faults("out") as struck:
+    with pipeline.faults("in", "out") as struck:
         for least in [count // 3, count]:
-            with java("jars", words, log) as copier:
-                wait_for("the copy", lambda: len(output(pipeline)) >= least or copier.poll() is not None)  # noqa: B023
+            with running("jars", words, log) as copier:
+                await_output(pipeline, least, copier)
     assert len(struck) >= 3
     assert sorted(output(pipeline)) == list(range(count)), log.read_text()[-3000:]
     listed = pipeline.tool("TransactionsCommand", "list")
@@ -171,24 +166,25 @@ def test_the_streams_smoke_test_is_exact_through_faults_and_a_frozen_instance(
 
     def start(name: str, command: str) -> Any:
         settings = [f"bootstrap.servers={cluster.brokers}", "processing.guarantee=exactly_once_v2"]
-        settings += [f"state.dir={tmp_path / name}", "num.stream.threads=1", "session.timeout.ms=10000"]
-        settings += ["producer.transaction.timeout.ms=60000", "acceptable.recovery.lag=1000000"]
+        settings += [f"state.dir={tmp_path / name}", "num.stream.threads=1", "session.timeout.ms=6000"]
+        settings += ["producer.transaction.timeout.ms=60000", "heartbeat.interval.ms=1000"]
         (tmp_path / f"{name}.properties").write_text("\n".join(settings))
         words = f"org.apache.kafka.streams.tests.StreamsSmokeTest {tmp_path / name}.properties {command}"
-        return java("streams", words, tmp_path / f"{name}.log")
+        return running("streams", words, tmp_path / f"{name}.log")
 
-    def has_processed(name: str) -> bool:
-        return "processed" in (tmp_path / f"{name}.log").read_text()
+    def count(name: str, words: str) -> int:
+        return (tmp_path / f"{name}.log").read_text().count(words)
 
     with start("first", "process"), start("second", "process") as second, start("driver", "run") as driver:
-        wait_for("processing", lambda: has_processed("first") or has_processed("second"))
-        with cluster.faults("data") as struck:
-            time.sleep(15)
+        wait_until(lambda: count("first", "processed") > 0 and count("second", "processed") > 0)
+        with cluster.faults("data", "sum") as struck:
+            wait_until(lambda: len(struck) >= 3)
             # It outlasts its session, so the other takes its state over while its transaction is open.
             second.send_signal(signal.SIGSTOP)
-            time.sleep(20)
+            rebalances = count("first", "REBALANCING -> RUNNING")
+            wait_until(lambda: count("first", "REBALANCING -> RUNNING") > rebalances)
             second.send_signal(signal.SIGCONT)
-            wait_for("more faults", lambda: len(struck) >= 15)
+            wait_until(lambda: len(struck) >= 15)
         driver.wait(600)
     verdict = (tmp_path / "driver.log").read_text()
     assert "ALL-RECORDS-DELIVERED" in verdict and "SUCCESS" in verdict, verdict[-3000:]
@@ -199,18 +195,27 @@ def test_flinks_sink_is_exact_through_faults_and_restarts_from_a_checkpoint(
     pipeline: Cluster, tmp_path: Path, naming: str
 ) -> None:
     step, log, job = 8000, tmp_path / "flink.log", Path(__file__).parent / "flink/Copy.java"
-    with pipeline.faults("out") as struck:
+    with pipeline.faults("in", "out") as struck:
         for turn in range(3):
             checkpoints = sorted(tmp_path.glob("*/chk-*/_metadata"), key=lambda it: int(it.parent.name[4:]))
             latest = checkpoints[-1].parent if turn else ""
-            with java("flink", f"{job} {pipeline.brokers} {naming} {tmp_path} {latest}", log) as flink:
+            with running("flink", f"{job} {pipeline.brokers} {naming} {tmp_path} {latest}", log) as flink:
                 fill(pipeline, range(turn * step, turn * step + step // 2))
                 copied = (2 * turn + 1) * step // 2
-                wait_for("a commit", lambda: len(output(pipeline)) >= copied or flink.poll() is not None)  # noqa: B023
+                await_output(pipeline, copied, flink)
                 assert flink.poll() is None, log.read_text()[-3000:]
                 # It is killed with some of these in an open transaction, and others in a checkpoint.
                 fill(pipeline, range(copied, (turn + 1) * step), pause_s=0.15)
                 if turn == 2:
-                    wait_for("the last commit", lambda: len(output(pipeline)) >= 3 * step)
+                    await_output(pipeline, 3 * step, flink)
     assert len(struck) >= 3
     assert sorted(output(pipeline)) == list(range(3 * step))
+
+
+def test_franz_gos_chain_of_transactions_passes(cluster: Cluster) -> None:
+    command = [CLIENTS / "franz-go", "-test.v", "-test.run", "^TestTxnEtl$"]
+    settings = {"KGO_SEEDS": cluster.brokers, "KGO_TEST_RECORDS": os.environ.get("RECORDS", "50000")}
+    done = subprocess.run(command, env=settings, capture_output=True, text=True, timeout=900, check=False)
+    assert done.returncode == 0, re.findall(r".*(?:FAIL|_test\.go).*", done.stdout)
+    for name in ["range", "cooperative-sticky", "cooperative-sticky/static"]:
+        assert f"--- PASS: TestTxnEtl/{name} " in done.stdout
