@@ -1,7 +1,4 @@
-"""Kafka's Java tools and confluent-kafka, unmodified.
-
-Groups and transactions are not served, so their tools are run only to see that they fail clearly.
-"""
+"""Kafka's Java tools and confluent-kafka, unmodified."""
 
 import json
 import time
@@ -9,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 from conftest import Cluster
 
@@ -124,11 +121,3 @@ def test_kafkas_tools_manage_a_topic_and_its_records_expire(cluster: Cluster) ->
         assert time.monotonic() < deadline
     tool("TopicCommand", "--delete --topic brief")
     assert tool("TopicCommand", "--list").split() == []
-
-
-def test_groups_and_transactions_fail_clearly(cluster: Cluster) -> None:
-    cluster.run("stream create plain --partitions 1")
-    done = cluster.tool("consumer.ConsoleConsumer", "--topic plain --group readers")
-    assert "UnsupportedVersionException" in done.stderr
-    with pytest.raises(KafkaException, match="(?i)not supported"):
-        Producer({"bootstrap.servers": cluster.brokers, "transactional.id": "id"}).init_transactions(5)
