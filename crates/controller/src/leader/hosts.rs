@@ -1,6 +1,7 @@
 //! Acts on what is heard from hosts, and on what is not.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{ContainerId, NodeName, Zone};
@@ -106,6 +107,19 @@ impl Hosts {
 }
 
 impl Leader {
+    /// A turn goes through every container's orders, and most of what hosts send is reports on links that are sound. So those
+    /// need none. Breaks if a turn is due, with the event if that is still to be handled.
+    pub(super) fn take_between_turns(&mut self, event: HostEvent) -> ControlFlow<Option<HostEvent>> {
+        let HostEvent::Observed(host, links) = event else { return ControlFlow::Break(Some(event)) };
+        let was_wanted = self.hosts.judgement.is_wanted;
+        self.record_links(Component::Host(host), &links);
+        if self.hosts.judgement.is_wanted == was_wanted {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break(None)
+        }
+    }
+
     /// Says when more is due, should nothing arrive before then.
     pub(super) fn attend_to_hosts(&mut self, events: impl Iterator<Item = HostEvent>) -> Option<Instant> {
         let version = self.state().placement.version;

@@ -49,6 +49,7 @@ mod verdicts;
 mod zone_status;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -223,13 +224,22 @@ pub async fn lead(
         if wake_at != alarm.0 {
             alarm = (wake_at, env.sleep_until(wake_at));
         }
-        tokio::select! {
-            biased;
-            _ = progress.changed() => {}
-            Some(event) = host_events.recv() => first_of_hosts = Some(event),
-            Some(event) = events.recv() => first_event = Some(event),
-            Some(call) = calls.recv() => first_call = Some(call),
-            () = &mut alarm.1 => alarm.0 = leader.now,
+        loop {
+            tokio::select! {
+                biased;
+                _ = progress.changed() => {}
+                Some(event) = host_events.recv() => {
+                    let Some(rest) = quarantine.confine(env, || leader.take_between_turns(event)) else { return given_up };
+                    match rest {
+                        ControlFlow::Continue(()) => continue,
+                        ControlFlow::Break(event) => first_of_hosts = event,
+                    }
+                }
+                Some(event) = events.recv() => first_event = Some(event),
+                Some(call) = calls.recv() => first_call = Some(call),
+                () = &mut alarm.1 => alarm.0 = leader.now,
+            }
+            break;
         }
     }
 }

@@ -16,9 +16,10 @@ use crate::tuning::{FASTER_PROBES_FOR, LONGEST_DELAY_BY_NEIGHBOUR, MOST_HOSTS_PR
 impl Leader {
     /// A link that is overdue cannot wait for the next tick.
     pub(super) fn record_links(&mut self, observer: Component, links: &[LinkReport]) {
-        self.hosts.health.record(observer, links, self.now);
+        let now = self.context.env.now();
+        self.hosts.health.record(observer, links, now);
         let hosts = &self.journal.state().placement.hosts;
-        if hosts.len() <= MOST_HOSTS_PROBING_FASTER && self.hosts.health.wants_faster_probes(self.now) {
+        if hosts.len() <= MOST_HOSTS_PROBING_FASTER && self.hosts.health.wants_faster_probes(now) {
             self.context.env.count("hosts_probed_faster");
             for (host, address) in hosts {
                 drop(self.context.peers.node(host, address).call(&ProbeFaster(FASTER_PROBES_FOR)));
