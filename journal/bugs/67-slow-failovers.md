@@ -151,3 +151,7 @@ A client's long-run rate of dials is unchanged, but it may make four more at the
 
 In the one miss that was traced, a client was told three times that its host was cut off before it searched again. It had probably used up its credit.
 A standby that did not replace a leader which still serves would save the second change of sides. It would have to wait for a heartbeat at every failover, so that was not tried.
+
+## Since stand-ins
+
+The split missed at 4 of 24 seeds, with a last wait that ended up to 5 s after it. `load_settles_within_three_seconds_of_every_such_split` tries seeds until one misses, and is expected to fail.

@@ -9,7 +9,7 @@ use anabranch_wire::rpc::{Peer, PeerSettings};
 use anabranch_world::{Impairment, Node};
 
 use super::load::LARGE_BYTES;
-use super::trial::{Trial, at_seeds};
+use super::trial::{Trial, at_seeds, at_these_seeds, production};
 use super::waits::WRITES;
 use crate::rig::SECOND;
 
@@ -249,10 +249,21 @@ fn a_controller_whose_hosts_can_serve_nothing_does_not_keep_deposing_one_that_it
     });
 }
 
-/// Either could serve, and neither has had a rival before.
 #[test]
 fn load_soon_settles_on_one_of_two_controllers_that_have_no_host_in_common() {
-    at_seeds(1, async |trial| {
+    split_the_controllers_and_hosts(0);
+}
+
+/// About one seed in six misses, so this does not depend on the draws. It stops at the first.
+#[test]
+#[should_panic(expected = " ms after 3.0s, over ")] // Known bug 67
+fn load_settles_within_three_seconds_of_every_such_split() {
+    (1..64).for_each(split_the_controllers_and_hosts);
+}
+
+/// Either side could serve, and neither has had a rival before.
+fn split_the_controllers_and_hosts(seed: u64) {
+    at_these_seeds(production(), seed..seed + 1, async |trial| {
         let (world, leader) = (&trial.world, trial.rig.leader().await.node.clone());
         let hosts = trial.all("host");
         let (own, others) = hosts.split_at(hosts.len() / 2);
