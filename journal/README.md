@@ -175,3 +175,4 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [kafka-listener](kafka-listener.md): serving Kafka's clients from streams that split and merge, with offsets found by counting.
 - [kafka-groups](kafka-groups.md): the coordinators' log, consumer groups, SASL, and compacting batches of records.
 - [kafka-transactions](kafka-transactions.md): both of Kafka's protocols on shadows, and what keeps Streams' state true through a rebalance.
+- [stand-ins](stand-ins.md): failover that is decided in advance, and told to clients in a few bytes.
