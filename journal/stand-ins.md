@@ -2,7 +2,7 @@
 
 ## The problem
 
-A card authorisation is declined after 3 s, and a lost zone stalled writers for 2.6 to 5 s. Traces of release 0.3.0 showed four causes. One was etcd's election, which has its own entry. This one is about the others.
+A card authorisation is declined after 3 s, and a lost zone stalled writers for 2.6 to 5 s. Traces of release 0.3.0 showed four causes. One was etcd's election, which has [its own entry](etcd-election.md). This one is about the others.
 
 | cause | how we knew |
 | --- | --- |
