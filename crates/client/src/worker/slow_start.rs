@@ -7,6 +7,7 @@
 //! | what happens | the window becomes |
 //! | --- | --- |
 //! | a flush or a commit meets no throttling | twice the transaction so far, so a steady load never fills it |
+//! | the same, just after a transaction that did | at most twice the window, since the room that it found is soon used up |
 //! | it meets throttling | what the store would take in the target time, but at most twice what it took |
 //! | a transaction is lost | a quarter of that transaction |
 //!
@@ -32,6 +33,8 @@ pub struct SlowStart {
     taken_bytes: usize,
     flushed_bytes: usize,
     waiting_since: Option<Instant>,
+    /// For the open transaction, and for the last that was committed.
+    met_throttling: [bool; 2],
     was_last_lost: bool,
     commits_when_full: bool,
 }
@@ -48,6 +51,7 @@ impl SlowStart {
             taken_bytes: 0,
             flushed_bytes: 0,
             waiting_since: None,
+            met_throttling: [false; 2],
             was_last_lost: false,
             commits_when_full: false,
         }
@@ -82,7 +86,10 @@ impl SlowStart {
     pub fn on_flushed(&mut self, now: Instant, was_throttled: bool) {
         let waited = now - self.waiting_since.take().expect("a wait has begun");
         let stored_bytes = self.taken_bytes - std::mem::replace(&mut self.flushed_bytes, self.taken_bytes);
-        if !was_throttled {
+        self.met_throttling[0] |= was_throttled;
+        if !was_throttled && self.met_throttling[1] {
+            self.window_bytes = self.window_bytes.max(2 * stored_bytes.min(self.window_bytes));
+        } else if !was_throttled {
             self.window_bytes =
                 (2 * self.taken_bytes).max((self.window_bytes as f64 * self.kept_share) as usize);
             if !self.commits_when_full {
@@ -97,7 +104,7 @@ impl SlowStart {
 
     pub fn on_commit(&mut self, was_full: bool) {
         self.commits_when_full &= was_full && self.window_bytes >= 2 * self.taken_bytes;
-        self.was_last_lost = false;
+        (self.was_last_lost, self.met_throttling) = (false, [false, self.met_throttling[0]]);
     }
 
     pub fn on_loss(&mut self) {
@@ -142,6 +149,15 @@ mod tests {
         assert_eq!(windows_at(&mut new(None), 256, true), [1024, 256, 256, 256]);
         assert_eq!(windows_at(&mut new(Some(SECOND)), 256, true), [1024, 128, 128, 128]);
         assert_eq!(windows_at(&mut new(None), 1, true), [1024, 32, 32, 32]);
+    }
+
+    #[test]
+    fn a_moment_without_throttling_only_doubles_the_window() {
+        let mut slow_start = SlowStart::new(60 * SECOND, None);
+        assert_eq!(windows_at(&mut slow_start, 256, true), [1024, 256, 256, 256]);
+        slow_start.on_commit(false);
+        slow_start.start_again();
+        assert_eq!(windows_at(&mut slow_start, 256, false), [256, 512, 1024, 2048]);
     }
 
     #[test]
