@@ -155,7 +155,7 @@ squeeze: build
 		scripts/squeeze target/release $$choke $(SQUEEZE) || failed=1; done; exit $$failed
 
 # Offers the pipeline 1, 2, 4 and 10 times what two cores carry. It fails if the far end gets under 90% of its best rate, a log
-# changes hands, or latency is not normal 10 s after the backlog. It takes ten minutes, and 15 GB under TMPDIR. BENCH may give flags.
+# changes hands, writers are served unevenly, or latency is not normal 10 s after the backlog. It takes ten minutes, and 15 GB under TMPDIR. BENCH may give flags.
 bench-overload: build-guided
 	@scripts/require etcd
 	scripts/bench-overload $(BENCH)

@@ -71,7 +71,9 @@ pub struct Samples {
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Second {
     pub samples: usize,
+    pub p10_ms: f64,
     pub p50_ms: f64,
+    pub p90_ms: f64,
     pub p99_ms: f64,
     pub max_ms: f64,
 }
@@ -172,8 +174,9 @@ fn timeline(spans: &[Span]) -> Vec<Second> {
         seconds[second].push(span.length());
     }
     let summarise = |lengths: Lengths| {
-        let [p50_ms, p99_ms, max_ms] = [500, 990, 1000].map(|per_mille| millis(lengths.per_mille(per_mille)));
-        Second { samples: lengths.count(), p50_ms, p99_ms, max_ms }
+        let [p10_ms, p50_ms, p90_ms, p99_ms, max_ms] =
+            [100, 500, 900, 990, 1000].map(|per_mille| millis(lengths.per_mille(per_mille)));
+        Second { samples: lengths.count(), p10_ms, p50_ms, p90_ms, p99_ms, max_ms }
     };
     seconds.into_par_iter().map(Lengths::new).map(summarise).collect()
 }
