@@ -330,7 +330,6 @@ fn shadow_outcome(mark: Offset, sealed: bool) -> Outcome {
         mark,
         sealed,
         throttled: false,
-        behind: false,
         voucher: Voucher::default(),
         obeyed: Default::default(),
     }

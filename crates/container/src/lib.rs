@@ -36,7 +36,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_container_state::{Record, State};
 use anabranch_ledger::{Progress, Replicated, SpaceClass, Stopped};
-use anabranch_model::{ContainerId, Error, OwnerEpoch, QuotaTable, Result};
+use anabranch_model::{ContainerId, Error, OwnerEpoch, QuotaTable, Result, SegmentId};
 use anabranch_platform::{Env, Priority};
 use anabranch_registry::Registry;
 use anabranch_registry::records::Salvage;
@@ -374,6 +374,10 @@ impl Container {
     /// Whether the append's stream is closed, or has appends waiting. A closed one is opened, though the append is not taken.
     pub fn would_queue(&self, append: &Append) -> bool {
         self.core_after_inbox().would_queue(append)
+    }
+
+    pub fn note_delivered_to_stage(&self, segment: SegmentId, bytes: u64) {
+        self.core.lock().note_delivered_to_stage(segment, bytes);
     }
 
     pub fn has_backpressure_for(&self, append: &Append) -> bool {

@@ -75,6 +75,8 @@ pub const MOST_DEBT: u32 = 2 * LATE_DEBT;
 
 // Reading.
 
+/// Most appends that wait are answered sooner than this, and so cost no signal. No sender makes a detour within 25 ms.
+pub(crate) const BACKPRESSURE_DELAY: Duration = Duration::from_millis(10);
 /// A reader that has reached the tail counts as there until it is this far behind, so a burst of writes does not put it in line.
 pub const TAIL_BYTES: u64 = 2 << 20;
 /// A burst takes at most this share of the interval between ticks. Meanwhile the cache holds it and the next.

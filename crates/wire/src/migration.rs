@@ -71,6 +71,8 @@ fn changes() -> Changes {
         .reverted("StreamDescription", "head_time", |()| Some(None::<Timestamp>))
         .dropped("events::Registration", "inherited")
         .reverted("events::Registration", "inherited", |()| Some(Vec::<EventSample>::new()))
+        .dropped("Outcome::Shadow", "behind")
+        .reverted("Outcome::Shadow", "behind", |()| Some(false))
         .converted("WriterFact", "FirstEvent", |_: EventSample| WriterFact::nothing())
         .reverted("WriterFact", "Locked", |()| Some(WriterFact::nothing()))
         .reverted("WriterFact", "Unlocked", |()| Some(WriterFact::nothing()))

@@ -450,8 +450,6 @@ fn call(
 fn judge(outcomes: &[Outcome]) -> Answer {
     if outcomes.iter().any(is_throttled) {
         Answer::Throttled
-    } else if outcomes.iter().any(|it| matches!(it, Outcome::Shadow { behind: true, .. })) {
-        Answer::Behind
     } else if outcomes.iter().all(|outcome| failure(outcome).is_none()) {
         Answer::Served
     } else {

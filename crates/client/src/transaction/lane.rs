@@ -43,8 +43,6 @@ pub struct Lane {
     pub part: Part,
     /// Since when the part has had appends in the window, and none of them acknowledged.
     pub stalled_since: Option<Instant>,
-    /// The last answer said that the container is behind.
-    pub is_behind: bool,
     /// The appends in the window, which follow what is acknowledged, and how many of them this pass has sent.
     appends: VecDeque<Bytes>,
     sent: usize,
@@ -63,7 +61,6 @@ impl Lane {
             earlier: Vec::new(),
             part: Part::new(ShadowPart(0), segment.container),
             stalled_since: None,
-            is_behind: false,
             appends,
             sent: 0,
             pass,
@@ -88,10 +85,8 @@ impl Lane {
         self.stalled_since = self.stalled_since.map(|_| now);
     }
 
-    /// A detour passes through two logs, and the second is that of the segment's own container. If that is behind, only
-    /// a small shadow is worth it.
     pub fn may_detour(&self) -> bool {
-        self.part.number < MOST_DETOURS && !(self.is_behind && self.part.length.0 >= MAX_APPEND_BYTES as u64)
+        self.part.number < MOST_DETOURS
     }
 
     /// Whether any append has entered the window.

@@ -66,8 +66,6 @@ pub struct Shadows {
     /// When a flush will come that is earlier than the transaction's last.
     early_flush_at: Option<Instant>,
     was_throttled: bool,
-    /// The last container to answer was behind, and so defers even what is in a hurry.
-    is_store_behind: bool,
     /// When to look for a late container, for as long as somebody waits.
     late_check: Option<Instant>,
     hurry_at: Option<Instant>,
@@ -99,7 +97,6 @@ impl Shadows {
             is_flushing: false,
             early_flush_at: None,
             was_throttled: false,
-            is_store_behind: false,
             late_check: None,
             hurry_at: None,
             scout_at: None,
@@ -339,7 +336,7 @@ impl Shadows {
 
     /// Waits until the window is half empty, so that appends go several to a call.
     fn fill_window(&mut self, now: Instant) {
-        let limit_bytes = self.pacing.window_bytes(self.is_store_behind || !self.max_defer(now).is_zero());
+        let limit_bytes = self.pacing.window_bytes(!self.max_defer(now).is_zero());
         let has_room = self.window_bytes <= limit_bytes / 2;
         while has_room
             && self.window_bytes <= limit_bytes
@@ -478,8 +475,7 @@ impl Appender for Shadows {
         let was_cut = smaller_append_bytes(&outcome).is_some_and(|most_bytes| lane.cut_down(most_bytes));
         let current = was_cut || lane.is_current(ticket);
         match outcome {
-            Outcome::Shadow { mark, sealed, voucher, obeyed, behind, .. } => {
-                (self.is_store_behind, lane.is_behind) = (behind, behind);
+            Outcome::Shadow { mark, sealed, voucher, obeyed, .. } => {
                 let stored_bytes = lane.acknowledge_through(mark, voucher, obeyed, now);
                 self.outdated |= sealed && self.map.segments.iter().any(|known| known.id == segment);
                 self.acknowledge(now, stored_bytes);

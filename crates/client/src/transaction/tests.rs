@@ -55,7 +55,6 @@ impl Store {
             mark,
             sealed: !id.is_detour() && self.epochs.is_sealed(append.segment),
             throttled: false,
-            behind: false,
             voucher: VoucherKey::default().vouch(id, append.container, KeyRange::ALL, mark),
             obeyed: Default::default(),
         }
@@ -206,38 +205,6 @@ fn time_at_leisure_does_not_make_a_container_late() {
     let now = now + PACING.linger + SECOND;
     shadows.flush(now);
     assert!((50..65).contains(&detours_at_ms(now, &mut shadows)[0]));
-}
-
-/// The container has acknowledged one event of this size, and said that it is behind.
-fn told_of_overload(event_bytes: usize) -> (Instant, Shadows) {
-    let (now, (mut store, mut shadows)) = (some_instant(), Store::new(&[], PACING));
-    shadows.push(now, &padded_event(0, 0, event_bytes));
-    shadows.flush(now);
-    let sent = shadows.take(now).remove(0);
-    let mut outcome = store.append(&sent);
-    let Outcome::Shadow { behind, .. } = &mut outcome else { panic!("it was not stored") };
-    *behind = true;
-    shadows.answer(now, sent.ticket, outcome);
-    (now, shadows)
-}
-
-#[test]
-fn only_a_small_shadow_makes_a_detour_around_a_container_that_is_behind() {
-    let makes_detour = [1000, 1_000_000].map(|event_bytes| {
-        let (now, mut shadows) = told_of_overload(event_bytes);
-        shadows.push(now, &event(0, 1));
-        shadows.flush(now);
-        !detours_at_ms(now, &mut shadows).is_empty()
-    });
-    assert_eq!(makes_detour, [true, false]);
-}
-
-#[test]
-fn a_container_that_is_behind_gets_a_whole_flush_at_once_for_one_object() {
-    let (now, mut shadows) = told_of_overload(1000);
-    (1..=50).for_each(|number| shadows.push(now, &padded_event(0, number, 100_000)));
-    shadows.flush(now);
-    assert!(shadows.take(now).iter().map(|it| it.ticket.append.bytes).sum::<u32>() > 5_000_000);
 }
 
 /// A flush whose one append has gone to its own container, and then to a holder.

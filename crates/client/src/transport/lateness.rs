@@ -14,8 +14,6 @@ use crate::tuning::{HOSTS_CONSULTED, JUST_ANSWERED, LATE_AFTER, LATE_FLOOR, STAL
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer {
     Served,
-    /// It was served, by a container that has no capacity to spare.
-    Behind,
     Throttled,
     Failed,
 }
@@ -41,7 +39,7 @@ impl Record {
         let waited = self.owed.iter().map(|&since| now.saturating_duration_since(since)).max();
         match self.answer() {
             None | Some(Answer::Served) => waited.max(self.latency).unwrap_or_default(),
-            Some(Answer::Behind | Answer::Throttled | Answer::Failed) => Duration::MAX,
+            Some(Answer::Throttled | Answer::Failed) => Duration::MAX,
         }
     }
 }
@@ -173,7 +171,7 @@ mod tests {
 
     #[test]
     fn none_is_late_while_most_are_silent_failing_or_throttled() {
-        for trouble in [SILENT, (1, Answer::Failed), (1, Answer::Throttled), (1, Answer::Behind)] {
+        for trouble in [SILENT, (1, Answer::Failed), (1, Answer::Throttled)] {
             assert_eq!(late_after(&[SILENT, served(5), trouble, trouble]), None);
             assert_eq!(late_after(&[SILENT, served(5), served(5), trouble]), Some((35, vec![1, 2])));
         }

@@ -1,6 +1,6 @@
 //! Appends that wait for room, and whose turn it is.
 //!
-//! A stream has a lane for its writers, one for each participant of a transaction, and one for each holder of pieces that
+//! A stream has a lane for each client's writers, one for each participant of a transaction, and one for each holder of pieces that
 //! are pulled. Streams share the log evenly, and a stream's lanes share its part, by [fair queueing](super::fair_queue).
 //! So a stage's burst buries neither the terminals nor a small transaction, even one to the stage's own stream.
 //! Pulls weigh more than transactions, since those make the work that pulls must keep up with.
@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anabranch_container_state::State;
-use anabranch_model::{ContainerId, Error, Participant, StreamId, TxnId};
+use anabranch_model::{ClientId, ContainerId, Error, Participant, StreamId, TxnId};
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{Append, Source};
 use bytes::Bytes;
@@ -45,8 +45,9 @@ pub(crate) enum Kind {
 enum Sender {
     Holder(ContainerId),
     Participant(TxnId, Participant),
-    /// A stream's writers wait in one lane, so what one has left waiting is not overtaken by its successor's events.
-    Anyone,
+    /// A client's writers wait in one lane, so what one has left waiting is not overtaken by its successor's events, and a
+    /// call's appends are answered together. Without security all callers are one client.
+    Client(ClientId),
 }
 
 /// Each class has its own part of a throttled log's rate, its own window, and its own order of turns.
@@ -69,9 +70,11 @@ impl Lane {
                 (Kind::Shadow, Sender::Participant(txn, participant))
             }
             Source::Writer(_) | Source::Chained(_) if state.is_closed(stream) => {
-                (Kind::Unopened, Sender::Anyone)
+                (Kind::Unopened, Sender::Client(append.caller.client))
             }
-            Source::Writer(_) | Source::Chained(_) | Source::Unchecked => (Kind::Writer, Sender::Anyone),
+            Source::Writer(_) | Source::Chained(_) | Source::Unchecked => {
+                (Kind::Writer, Sender::Client(append.caller.client))
+            }
         };
         Self { group: Group { kind, stream }, sender }
     }
@@ -125,6 +128,10 @@ impl Admission {
 
     pub fn is_empty(&self) -> bool {
         self.groups.is_empty()
+    }
+
+    pub fn holds(&self, lane: Lane) -> bool {
+        self.first(lane).is_some()
     }
 
     pub fn has_pulls(&self) -> bool {
@@ -252,11 +259,8 @@ mod tests {
     use super::*;
     use crate::Slot;
 
-    const LARGE: Lane = lane(Kind::Writer, 1);
-    const SMALL: Lane = lane(Kind::Writer, 2);
-
-    const fn lane(kind: Kind, stream: u64) -> Lane {
-        Lane { group: Group { kind, stream: StreamId(stream) }, sender: Sender::Anyone }
+    fn lane(kind: Kind, stream: u64) -> Lane {
+        Lane { group: Group { kind, stream: StreamId(stream) }, sender: Sender::Client(ClientId::default()) }
     }
 
     fn pending(bytes: u32) -> Pending {
@@ -279,18 +283,39 @@ mod tests {
     #[test]
     fn a_lane_pays_for_a_large_append_even_if_it_came_alone() {
         World::run(0, async |world| {
-            let mut admission = Admission::new(u64::MAX);
+            let (mut admission, [large, small]) =
+                (Admission::new(u64::MAX), [1, 2].map(|it| lane(Kind::Writer, it)));
             let send = |admission: &mut Admission, lane| {
-                admission.push(lane, pending(if lane == LARGE { 1000 } else { 100 }), &world.env())
+                admission.push(lane, pending(if lane == large { 1000 } else { 100 }), &world.env())
             };
-            assert!(send(&mut admission, LARGE) && send(&mut admission, SMALL));
+            assert!(send(&mut admission, large) && send(&mut admission, small));
             let turns = (0..110).map(|_| {
                 let (turn @ Turn { lane, .. }, pending) = admission.pop(|_, _| true).unwrap();
                 admission.charge(turn, pending.events.len() as u64);
                 send(&mut admission, lane);
                 lane
             });
-            assert_eq!(turns.filter(|lane| *lane == LARGE).count(), 10);
+            assert_eq!(turns.filter(|lane| *lane == large).count(), 10);
+        });
+    }
+
+    #[test]
+    fn a_client_does_not_wait_behind_another_that_floods_its_stream() {
+        World::run(0, async |world| {
+            let mut admission = Admission::new(u64::MAX);
+            let [flood, terminals] = ["loader", "terminals"].map(|name| {
+                let mut append = Append { source: Source::Unchecked, ..pending(100).append };
+                append.caller.client = ClientId::of(&name.parse().unwrap());
+                Lane::of(StreamId(1), &append, &State::default())
+            });
+            (0..100).for_each(|_| _ = admission.push(flood, pending(100), &world.env()));
+            admission.push(terminals, pending(100), &world.env());
+            let turns = (0..2).map(|_| {
+                let (turn @ Turn { lane, .. }, _) = admission.pop(|_, _| true).unwrap();
+                admission.charge(turn, 100);
+                lane
+            });
+            assert!(flood != terminals && Vec::from_iter(turns).contains(&terminals));
         });
     }
 

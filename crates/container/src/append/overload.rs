@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use anabranch_model::Lsn;
 
 use crate::tuning::{
-    BEHIND_FROM_SHARE, BEHIND_UNTIL_SHARE, BEST_LATENCY_DRIFT, OVERLOAD_SPAN, STANDING_DELAY,
+    BEHIND_FROM_SHARE, BEHIND_UNTIL_SHARE, BEST_LATENCY_DRIFT, EASING_BELOW_SHARE, OVERLOAD_SPAN,
+    STANDING_DELAY,
 };
 
 pub struct OverloadDetector {
@@ -38,6 +39,15 @@ impl OverloadDetector {
         self.share > BEHIND_FROM_SHARE
     }
 
+    pub fn is_easing(&self) -> bool {
+        self.share < EASING_BELOW_SHARE
+    }
+
+    /// How long the log has owed an acknowledgement.
+    pub fn log_wait(&self, now: Instant) -> Duration {
+        self.timed.map_or(Duration::ZERO, |(_, sent)| now - sent)
+    }
+
     pub fn on_sent(&mut self, until: Lsn, now: Instant) {
         self.timed.get_or_insert((until, now));
     }
@@ -45,7 +55,7 @@ impl OverloadDetector {
     /// The thread was last idle `awake_for` ago. Returns whether the container has just fallen behind.
     pub fn update(&mut self, now: Instant, durable: Lsn, awake_for: Duration) -> bool {
         let elapsed = now - std::mem::replace(&mut self.updated, now);
-        let waited = self.timed.map_or(Duration::ZERO, |(_, sent)| now - sent);
+        let waited = self.log_wait(now);
         self.best_latency = self.best_latency.saturating_add(elapsed.mul_f64(BEST_LATENCY_DRIFT));
         if self.timed.take_if(|(until, _)| *until <= durable).is_some() {
             self.best_latency = self.best_latency.min(waited);

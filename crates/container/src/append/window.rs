@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use anabranch_model::Lsn;
 
 use super::admission::Class;
-use crate::tuning::{BULK_DELAY, WINDOW_RANGE, WINDOW_STEPS};
+use crate::tuning::{BULK_DELAY, WINDOW_RANGE, WINDOW_STEPS, YIELDED_WINDOW_SHARE};
 
 pub(crate) struct Window {
     narrowest_bytes: u64,
@@ -33,6 +33,8 @@ pub(crate) struct Window {
     writers_bytes: u64,
     /// The container is behind.
     pub binds_writers: bool,
+    /// They are [outrunning their stage](super::stage_lag) too.
+    pub writers_yield: bool,
 }
 
 struct Timed {
@@ -56,6 +58,7 @@ impl Window {
             writers: VecDeque::new(),
             writers_bytes: 0,
             binds_writers: false,
+            writers_yield: false,
         }
     }
 
@@ -67,6 +70,9 @@ impl Window {
     pub fn has_room(&self, class: Class, flying_bytes: u64) -> bool {
         match class {
             Class::Bulk => flying_bytes.saturating_sub(self.writers_bytes) < self.bytes,
+            Class::Writers if self.writers_yield => {
+                self.writers_bytes < self.bytes.div_ceil(YIELDED_WINDOW_SHARE)
+            }
             Class::Writers if self.binds_writers => self.writers_bytes < self.bytes,
             Class::Writers => flying_bytes < self.bytes + self.widest_bytes,
         }

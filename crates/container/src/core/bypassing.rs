@@ -6,10 +6,11 @@ use anabranch_container_state::{AppendDecision, DETOURS, Record, Tiered};
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, EventHeader, Lsn, StreamId};
 use anabranch_wire::calls::events::{Append, Source, Write};
+use anabranch_wire::rpc::BACKPRESSURE_RENEWAL;
 
 use super::{Core, load_of};
 use crate::Pending;
-use crate::append::admission::Class;
+use crate::append::admission::Lane;
 use crate::append::bypass::{Held, Party, Sender};
 use crate::tuning::{
     GATHERING_WHEN_BEHIND, LARGE_EVENT_PATIENCE, LEAST_DIVIDED_BYTES, SMALL_BYTES, SMALLEST_BYPASS_SHARE,
@@ -69,17 +70,16 @@ impl Core {
         self.overload.is_behind() && !self.bypass.is_storage_stalled && !self.throttle.is_stopped()
     }
 
-    /// Whether a transaction's append, which has just come and is in a hurry, waits under a throttle that its detour
-    /// would meet too. A host that is only behind lets its senders go round it, or it would hold up every wide commit.
+    /// Whether a transaction's append waits here for lack of capacity, which a detour would not spare it. A host that is
+    /// starved, or whose log is stuck, lets its senders go round it, or it would hold up every wide commit.
     pub fn has_backpressure_for(&self, append: &Append) -> bool {
-        let is_held = match (append.source, self.state().segment(append.segment)) {
-            (Source::Shadow { txn, participant, .. }, Ok(segment)) => {
-                self.bypass.holds((segment.stream, Sender::Participant(txn, participant)))
-            }
-            _ => false,
-        };
-        let is_queued = self.admission.next(Class::Bulk).is_some();
-        self.throttle.is_limiting() && (is_held || is_queued)
+        let Ok((stream, _)) = self.state().destination(append) else { return false };
+        let is_held = matches!(append.source, Source::Shadow { txn, participant, .. }
+            if self.bypass.holds((stream, Sender::Participant(txn, participant))));
+        let is_queued = self.admission.holds(Lane::of(stream, append, self.state()));
+        let is_sound =
+            !self.starvation.is_starved() && self.overload.log_wait(self.env.now()) < BACKPRESSURE_RENEWAL;
+        (is_held || is_queued) && (self.throttle.is_limiting() || is_sound)
     }
 
     /// Whether a stream's transactions make an object in a moment, however little each of them has, as those of

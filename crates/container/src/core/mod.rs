@@ -37,9 +37,11 @@ use super::read::cache::Cache;
 use super::tiering::listings::Listings;
 use crate::Settings;
 use crate::append::overload::OverloadDetector;
+use crate::append::stage_lag::StageLag;
+use crate::append::starvation::Starvation;
 use crate::append::transaction_rates::TransactionRates;
 use crate::beat::{Beat, SnapshotTimer};
-use crate::tuning::POLL_INTERVAL;
+use crate::tuning::{POLL_INTERVAL, STANDING_DELAY};
 use crate::{Pending, Slot};
 
 pub(super) struct Core {
@@ -54,6 +56,8 @@ pub(super) struct Core {
     throttle: Throttle,
     window: Window,
     overload: OverloadDetector,
+    stage_lag: StageLag,
+    starvation: Starvation,
     transaction_rates: TransactionRates,
     /// `None` while no log server is in touch.
     largest_event_bytes: Option<u64>,
@@ -123,6 +127,8 @@ impl Core {
             throttle: Throttle::new(env.now()),
             window: Window::new(settings.bulk_window_bytes),
             overload: OverloadDetector::new(env.now()),
+            stage_lag: StageLag::default(),
+            starvation: Starvation::new(env.now(), env.cpu_time()),
             transaction_rates: TransactionRates::new(env.now()),
             largest_event_bytes: None,
             bypass: Bypass::default(),
@@ -209,6 +215,12 @@ impl Core {
     pub fn would_queue(&mut self, append: &Append) -> bool {
         let lane = self.state().segment(append.segment).map(|it| Lane::of(it.stream, append, self.state()));
         lane.is_ok_and(|lane| self.admission.would_queue(lane))
+    }
+
+    pub fn note_delivered_to_stage(&mut self, segment: SegmentId, bytes: u64) {
+        if let Ok(stream) = self.state().segment(segment).map(|it| it.stream) {
+            self.stage_lag.on_delivered(stream, bytes, self.env.now());
+        }
     }
 
     pub fn appended(&self) -> Appended {
@@ -376,6 +388,11 @@ impl Core {
             let lsn = self.machine.propose_or_halt(record, &events, SpaceClass::Data);
             if class == Class::Writers {
                 self.window.note_writers(lsn, flying_bytes(&self.machine).saturating_sub(before_bytes));
+                if self.overload.is_behind()
+                    && let Ok((stream, _)) = self.state().destination(&append)
+                {
+                    self.stage_lag.on_written(stream, stored_bytes);
+                }
             } else {
                 self.record_bulk_stored(&append);
             }
@@ -478,7 +495,20 @@ impl Core {
         self.compact(progress.acknowledged);
         cache.lock().drop_entries_before(self.oldest_body);
 
-        self.throttle.allows_at(self.wanted()).or(self.overload.is_behind().then(|| now + POLL_INTERVAL))
+        let wake_at =
+            self.throttle.allows_at(self.wanted()).or(self.look_again_in().map(|pause| now + pause));
+        self.starvation.expect_step_by(wake_at);
+        wake_at
+    }
+
+    /// While transactions wait, only a timer that fires late can show that the host is starved.
+    fn look_again_in(&self) -> Option<Duration> {
+        let is_behind = self.overload.is_behind();
+        let are_waiting =
+            self.admission.next(Class::Bulk).is_some() || (is_behind && self.bypass.held_bytes() > 0);
+        (are_waiting && !self.throttle.is_limiting())
+            .then_some(STANDING_DELAY)
+            .or(is_behind.then_some(POLL_INTERVAL))
     }
 
     fn update_overload(&mut self, now: Instant, durable: Lsn) {
@@ -486,6 +516,8 @@ impl Core {
             self.env.count("container_fell_behind");
         }
         self.window.binds_writers = self.overload.is_behind();
+        self.window.writers_yield = self.stage_lag.update(now, &self.overload);
+        self.starvation.on_step(now, || self.env.cpu_time());
         self.transaction_rates.update(now);
     }
 
@@ -534,6 +566,7 @@ impl Core {
     pub fn plan_write(&mut self, next_beat: Option<Instant>) -> Option<Instant> {
         let write_at = self.write_at();
         self.driver_wakes_by = write_at.into_iter().chain(next_beat).min();
+        self.starvation.expect_step_by(self.driver_wakes_by);
         write_at
     }
 

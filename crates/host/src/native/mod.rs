@@ -2,6 +2,7 @@
 //!
 //! It decodes requests and encodes answers. What is allowed and what is done is the service's affair.
 
+mod backpressure;
 mod calls;
 mod datagram_answers;
 mod datagrams;

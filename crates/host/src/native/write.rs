@@ -9,6 +9,7 @@ use anabranch_wire::rpc::Inbound;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use super::backpressure::signal_while_held;
 use super::datagrams::Datagrams;
 use super::latency::record_latency;
 use crate::service::{Batch, Caller, Relaying, Service};
@@ -51,24 +52,26 @@ impl Writes {
         if relaying == Relaying::PassingThrough {
             body = responder.count_while_held(body);
         }
-        let hurried = hurried_shadow_append(&appends, max_defer).filter(|_| !from_relay);
-        let hurried = hurried.map(|append| (append, responder.backpressure_signal()));
+        let hurried = if from_relay { Vec::new() } else { hurried_shadow_appends(&appends, max_defer) };
+        let unanswered = (!hurried.is_empty()).then(|| Arc::new(()));
+        let signalling = unanswered.as_ref().map(|it| (Arc::downgrade(it), responder.backpressure_signal()));
         let batch = match Batch::new(appends, body) {
             Ok(batch) => batch,
             Err(error) => return responder.fail(&error),
         };
         let (env, arrived) = (self.env.clone(), self.env.now());
         self.service.append(batch, relaying, max_defer, move |written| {
+            drop(unanswered);
             responder.reply(&written);
             if !from_relay {
                 record_latency(&env, &written, arrived);
             }
         });
-        if let Some((append, signal)) = hurried
-            && self.service.has_backpressure_for(&append)
+        if let Some((unanswered, signal)) = signalling
+            && hurried.iter().any(|append| self.service.has_backpressure_for(append))
         {
-            self.env.count("backpressure_signalled");
-            signal();
+            let (env, service) = (self.env.clone(), self.service.clone());
+            self.env.spawn(signal_while_held(env, service, hurried, unanswered, signal)).detach();
         }
     }
 
@@ -97,9 +100,13 @@ impl Writes {
     }
 }
 
-/// The last append of a call whose sender will make a detour if the answer is late.
-fn hurried_shadow_append(appends: &[Append], max_defer: Duration) -> Option<Append> {
-    appends.last().copied().filter(|append| max_defer <= Write::LOG_ONLY && append.shadow().is_some())
+/// Each container's last append, in a call whose sender will make a detour if the answer is late.
+fn hurried_shadow_appends(appends: &[Append], max_defer: Duration) -> Vec<Append> {
+    if max_defer > Write::LOG_ONLY {
+        return Vec::new();
+    }
+    let lasts = appends.chunk_by(|one, next| one.container == next.container).filter_map(<[_]>::last);
+    lasts.filter(|append| append.shadow().is_some()).copied().collect()
 }
 
 /// A small call of a writer's. If that has brought it to the owner, more of the same will follow, and wait for the beat.

@@ -255,8 +255,6 @@ pub enum Outcome {
         sealed: bool,
         /// The container is short of room, and slows appends on purpose. A detour would only add to its work.
         throttled: bool,
-        /// The container has no capacity to spare. It stores large appends in objects, and should be sent no detours.
-        behind: bool,
         /// For `mark`.
         voucher: Voucher,
         /// The last order that the container has accepted. The receipt passes it on to the controller.

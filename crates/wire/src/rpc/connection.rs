@@ -7,7 +7,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, BootId, Error, Result, codec};
 use anabranch_platform::{ClusterLevel, Env, Task};
@@ -31,6 +31,10 @@ use crate::protocol::Protocol;
 const TICKS_PER_TIMEOUT: u32 = 4;
 /// More ticks than a deferrable call's heartbeats are ever apart.
 const OVERDUE_SILENCE: u32 = DEFERRAL_SLOWS_BY + 2;
+/// A signal of backpressure takes the place of a heartbeat, so at this interval it adds few packets.
+pub const BACKPRESSURE_RENEWAL: Duration = Duration::from_millis(200);
+/// A busy host's renewal may be this late. One that has frozen is gone round before it could be replaced.
+const BACKPRESSURE_LASTS: Duration = BACKPRESSURE_RENEWAL.saturating_add(Duration::from_millis(100));
 
 #[derive(Clone, Copy, Default)]
 pub(super) enum CallerRole {
@@ -97,7 +101,7 @@ struct Waiting {
     waiter: Waiter,
     method: Method,
     is_deferrable: bool,
-    is_under_backpressure: bool,
+    backpressure_until: Option<Instant>,
 }
 
 impl Connection {
@@ -145,8 +149,8 @@ impl Connection {
         calls.closed.is_none() && calls.waiting.is_empty()
     }
 
-    pub fn is_under_backpressure(&self) -> bool {
-        self.calls.lock().waiting.values().any(|call| call.is_under_backpressure)
+    pub fn is_under_backpressure(&self, now: Instant) -> bool {
+        self.calls.lock().waiting.values().any(|call| call.backpressure_until > Some(now))
     }
 
     pub fn has_connected(&self) -> bool {
@@ -172,12 +176,11 @@ impl Connection {
         let level = self.level.as_deref().map(ClusterLevel::get).unwrap_or_default();
         let header @ Header { method, is_deferrable, .. } = Header { id: calls.last_id, level, ..request };
         match calls.closed.clone().map_or_else(|| calls.version.send(&self.outbox, header, head, body), Err) {
-            Ok(()) => {
-                drop(calls.waiting.insert(
-                    header.id,
-                    Waiting { waiter, method, is_deferrable, is_under_backpressure: false },
-                ))
-            }
+            Ok(()) => drop(
+                calls
+                    .waiting
+                    .insert(header.id, Waiting { waiter, method, is_deferrable, backpressure_until: None }),
+            ),
             Err(error) => waiter.finish(Err(error)),
         }
         self.called.notify_one();
@@ -254,7 +257,7 @@ impl Connection {
             self.is_cluster_checked.store(true, Relaxed);
             token.on_accepted()?;
             self.agree_on(hello.version);
-            self.read_replies(address, &mut inbox).await.map_err(|broken| match broken {
+            self.read_replies(env, address, &mut inbox).await.map_err(|broken| match broken {
                 Broken::Protocol(error) => Broken::Io(std::io::Error::other(error)),
                 other => other,
             })
@@ -277,7 +280,12 @@ impl Connection {
         }
     }
 
-    async fn read_replies(&self, address: &Address, inbox: &mut Inbox) -> Result<Infallible, Broken> {
+    async fn read_replies(
+        &self,
+        env: &Env,
+        address: &Address,
+        inbox: &mut Inbox,
+    ) -> Result<Infallible, Broken> {
         loop {
             let on_bytes = || {
                 [&self.heard, &self.is_mid_frame].iter().for_each(|it| it.store(true, Relaxed));
@@ -291,7 +299,11 @@ impl Connection {
             calls.version.receive(&mut frame, || calls.waiting.get(&id).map(|call| call.method))?;
             let last = match (kind, calls.waiting.get(&id).map(|call| &call.waiter)) {
                 (Kind::Heartbeat, _) => {
-                    calls.waiting.get_mut(&id).into_iter().for_each(|call| call.is_under_backpressure = true);
+                    calls
+                        .waiting
+                        .get_mut(&id)
+                        .into_iter()
+                        .for_each(|call| call.backpressure_until = Some(env.now() + BACKPRESSURE_LASTS));
                     continue;
                 }
                 (Kind::Reply, Some(Waiter::Stream(stream))) => {

@@ -137,9 +137,13 @@ impl Peer {
         self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.is_idle())
     }
 
-    /// Whether any call that is waiting has had [`Responder::backpressure_signal`](super::Responder::backpressure_signal).
+    /// Whether any call that is waiting has just had [`Responder::backpressure_signal`](super::Responder::backpressure_signal).
     pub fn is_under_backpressure(&self) -> bool {
-        self.0.connection.lock().as_ref().is_some_and(|(connection, _)| connection.is_under_backpressure())
+        self.0
+            .connection
+            .lock()
+            .as_ref()
+            .is_some_and(|(connection, _)| connection.is_under_backpressure(self.0.env.now()))
     }
 
     /// Whether part of a reply has arrived, and the rest has not.

@@ -120,7 +120,8 @@ impl<C: Call> Responder<C> {
     }
 
     /// Gives what tells the caller that this call waits for lack of capacity, and that sending it elsewhere would not help.
-    pub fn backpressure_signal(&self) -> impl FnOnce() + use<C> {
+    /// That lapses unless it is said again every [`BACKPRESSURE_RENEWAL`](super::BACKPRESSURE_RENEWAL).
+    pub fn backpressure_signal(&self) -> impl Fn() + use<C> {
         let (session, id) = (self.debt.session.clone(), self.debt.id);
         move || session.outbox.push_signal(Header::new(Kind::Heartbeat, id))
     }

@@ -4,6 +4,7 @@ mod checked_appends;
 mod failing_uploads;
 mod full_window;
 mod growing_index;
+mod held_appends;
 mod incomplete_storage;
 mod large_events;
 mod large_pieces;

@@ -250,6 +250,32 @@ fn writers_keep_their_usual_rate_through_an_overload_that_they_did_not_cause() {
     });
 }
 
+/// It has seen no earlier rate of theirs, as after a takeover.
+#[test]
+fn a_container_that_is_behind_from_its_start_does_not_hold_writers_to_the_pace_of_a_small_stage() {
+    World::run(0, async |world| {
+        let (rig, longest) = (start_one_host(&world).await, Cell::new(Duration::ZERO));
+        let other = rig.client.create_stream("other", 1, Default::default()).await.unwrap();
+        delay_log_disks(&rig, SECOND / 20);
+        let stage = async {
+            let mut transaction = rig.client.begin(AGES).await.unwrap();
+            loop {
+                rig.fill_with(&mut transaction, 10, EVENT_BYTES as usize).await.unwrap();
+                world.sleep(SECOND).await;
+            }
+        };
+        let steady = async {
+            world.sleep(3 * SECOND).await;
+            write(&rig, &rig.stream, (40, EVENT_BYTES), SECOND, |took| longest.update(|it| it.max(took)))
+                .await
+        };
+        let load = join(join(stage, steady), write(&rig, &other, (4, 100), Duration::ZERO, drop));
+        beside(load, world.sleep(20 * SECOND)).await;
+        let longest = longest.get();
+        assert!(world.count("container_fell_behind") > 0 && longest < SECOND, "a write took {longest:?}");
+    });
+}
+
 /// The log fills in the middle of a call that holds many writers' appends.
 #[test]
 fn writers_hear_of_every_event_that_got_into_a_log_before_it_was_full() {

@@ -1,5 +1,6 @@
 //! The whole store in the simulator: the failures that it was built for, one by one.
 
+mod after_slow_storage;
 mod balancing;
 mod bypass;
 mod bystanders;

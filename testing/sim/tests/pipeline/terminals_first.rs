@@ -116,7 +116,6 @@ fn a_wave_of_commits_and_its_pulls_add_little_to_a_writers_wait_at_other_seeds()
 }
 
 #[test]
-#[should_panic(expected = "ms against ")] // Known bug 177
 fn a_wave_of_commits_adds_little_to_a_writers_wait_at_the_seed_that_is_nearest_the_limit() {
     fill_the_disks_with_a_wave_and_its_pulls(2);
 }

@@ -180,6 +180,9 @@ impl<'a> LocalRead<'a> {
         .await?;
         drop(charge);
         let bytes = builder.selection.parts.iter().map(|part| part.len() as u64).sum();
+        if request.ticks.is_some() {
+            container.note_delivered_to_stage(segment, bytes);
+        }
         if let Some((burst, _charge)) = self.burst.as_mut().zip(context.unsent.charge(bytes)) {
             spread(&context.env, burst, &builder, length).await;
         }
