@@ -23,9 +23,19 @@ These are seconds after the loss of the zone with etcd's leader, on nine real ho
 | frozen, four times | 0.24 to 0.27 | 0.40 to 0.45 | 0.57 to 0.69 | 0.74 to 0.97 |
 | killed, four times | 0.25 to 0.44 | 0.35 to 0.50 | 0.55 to 0.65 | 0.64 to 1.29 |
 
+The first three changes were then timed against their parent commit, in turn, on 32 quiet cores with TLS. The workload was `zone-loss.toml`, cut to 48 s with faults of 7 s, on a new seed for each run. Every event was verified.
+
+| seconds, in three runs each | before | after |
+| --- | --- | --- |
+| longest write, zone killed | 1.66, 2.47, 1.12 | 0.82, 0.96, 0.91 |
+| longest write, zone frozen | 2.96, 2.75, 2.76 | 1.14, 1.35, 0.87 |
+| `commit_stall_s` | 5.13, 5.66, 0.13 | 4.93, 4.96, 2.52 |
+
+So a frozen zone still missed the aim of one second twice, and two runs of each side failed the workload's limit of 3 s by a stall of commits. That stall was not traced.
+
 ## The cost
 
-Heartbeats come twice as often. An etcd whose syncs take a good part of 250 ms holds needless elections, or fails to end one, so its timeout must then be raised. Appends wait for neither.
+Heartbeats come twice as often. The three members of an idle cluster of nine hosts took 0.04 cores, in one run. An etcd whose syncs take a good part of 250 ms holds needless elections, or fails to end one, so its timeout must then be raised. Appends wait for neither.
 The shortest timeout that etcd allows is five heartbeats, so a shorter one would cost an idle cluster more.
 
 ## Why takeovers still use etcd
