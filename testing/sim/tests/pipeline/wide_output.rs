@@ -12,6 +12,7 @@ use anabranch_world::World;
 
 use crate::rig::{Rig, SECOND};
 
+const WORKERS: u32 = 36;
 const COMMIT_EVERY: Duration = Duration::from_secs(10);
 /// Each worker writes as much as one of Fenwick's: 300 events of this size in a second.
 const EVENT_BYTES: usize = 1000;
@@ -46,7 +47,7 @@ async fn work(env: Env, hosts: Vec<Address>, committed_bytes: Arc<AtomicU64>) {
     }
 }
 
-fn cost(hosts: usize, containers: u32, workers: u32) -> Cost {
+fn cost(hosts: usize, containers: u32) -> Cost {
     World::run(0, async |world| {
         let mut tuning = Tuning { hosts, ..Tuning::default() };
         // There are few workers, so objects are made smaller to match.
@@ -55,11 +56,11 @@ fn cost(hosts: usize, containers: u32, workers: u32) -> Cost {
         let deployment = Deployment::start(&world, tuning).await;
         // All nodes share one clock, so their computing must take no time.
         world.set_longest_poll(Duration::ZERO);
-        let rig = Rig::on(&world, deployment, workers).await;
+        let rig = Rig::on(&world, deployment, WORKERS).await;
         let output = rig.client.create_stream("output", hosts as u32 * containers, Default::default());
         rig.deployment.finish("a stream", output).await;
         let committed_bytes = Arc::new(AtomicU64::new(0));
-        for env in (0..workers).map(|it| world.node(&format!("worker-{it}")).env()) {
+        for env in (0..WORKERS).map(|it| world.node(&format!("worker-{it}")).env()) {
             env.spawn(work(env.clone(), rig.deployment.host_addresses(), committed_bytes.clone())).detach();
         }
         world.sleep(SECOND).await;
@@ -67,7 +68,7 @@ fn cost(hosts: usize, containers: u32, workers: u32) -> Cost {
         let _feed = world.env().spawn::<()>(async move {
             loop {
                 drop(writer.write(env.random().to_le_bytes(), "input").await.unwrap());
-                env.sleep(SECOND / (workers * INPUTS_PER_S)).await;
+                env.sleep(SECOND / (WORKERS * INPUTS_PER_S)).await;
             }
         });
         let servers = &rig.deployment.cluster.log_servers;
@@ -83,13 +84,19 @@ fn cost(hosts: usize, containers: u32, workers: u32) -> Cost {
         let [output_bytes, log_bytes, calls] = [0, 1, 2].map(|it| counts()[it] - before[it]);
         Cost {
             log_bytes_per_byte: log_bytes as f64 / output_bytes as f64,
-            calls_per_transaction: calls / u64::from(workers),
+            calls_per_transaction: calls / u64::from(WORKERS),
         }
     })
 }
 
 #[test]
 fn output_for_300_containers_on_ten_hosts_bypasses_the_log_in_a_call_or_two_to_each() {
-    let cost = cost(10, 30, 36);
+    let cost = cost(10, 30);
     assert!(cost.log_bytes_per_byte < 0.3 && cost.calls_per_transaction < 20, "{cost:?}");
+}
+
+#[test]
+fn output_for_300_hosts_bypasses_the_log() {
+    let cost = cost(300, 1);
+    assert!(cost.log_bytes_per_byte < 0.3 && cost.calls_per_transaction < 330, "{cost:?}");
 }
