@@ -109,6 +109,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [zones](zones.md): how copies and observers spread over zones, and what a zone's loss costs.
 - [packing](packing.md): putting a thin load on few machines, which gained 1.4 times and was not kept; and sparing the controllers' machines.
 - [failover-miss](failover-miss.md): 27 slow seconds that did not come back, and what was ruled out.
+- [moving-bytes](moving-bytes.md): output for hundreds of containers, objects that are written in place, and why a log server has no loop of its own.
 - [large-bytes](large-bytes.md): sending without a copy, pacing on loopback, and filling objects in order.
 - [fresh-memory](fresh-memory.md): page faults and other stalls of a host's thread.
 - [small-hosts](small-hosts.md): where a small host's memory went, and why it has no huge pages.
