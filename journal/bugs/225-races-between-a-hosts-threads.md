@@ -18,3 +18,5 @@ Two smaller races were fixed with them. A reader could miss the end of a takeove
 
 - A dropped `Task` may still be in a poll on another thread. So a takeover's watchdog can set `is_out_of_reach` after `hold` has cleared it, and the host then reports that of a container which serves.
 - An append that comes between `set_tenant` and `empty_takeover_buffer` overtakes those in the buffer. One that comes just before can miss both the container and the buffer, and be turned away. Either costs a retry.
+
+The helper threads of bug 229, and its test, have given way to [shards](../shards.md). Those make both of the races above likelier.

@@ -1,0 +1,11 @@
+# The tests of a host's threads
+
+[Shards](../shards.md) replaced the urgent and helper threads, and so their tests. No one else has checked this yet.
+
+| test | required | now |
+| --- | --- | --- |
+| `an_urgent_task_leaves_a_busy_main_thread_…` | that it leaves when the hooks say that the main thread is busy, answers while that is blocked, and comes back | the same of a shard under real load, with an accepted socket and lazy timers too |
+| `busy_tasks_spread_over_no_more_threads_…` | that at most three polls run at once with two helpers, and no wake-up is lost | that shards use at most the four threads, and no wake-up is lost |
+| `a_task_that_is_always_ready_has_to_yield_on_a_helper_too`, and three mutants | things of helpers and the urgent thread | deleted, since every thread is now an ordinary runtime. Three mutants of shards replace them |
+| every simulated test | one datagram socket for each host | two, and a second copy of a datagram comes to the other |
+| tests that start real nodes by `Plan::new` | the default of one container for each host | `--containers=1`, so they are as they were. The default of two is run by the benchmark's tests, and by those that use a `Launcher` directly |

@@ -1,0 +1,37 @@
+# Shards: using a host's cores
+
+A host carried about 50,000 events a second however large it was. One urgent thread took every datagram, wrote every log and sent every answer, at 13 µs an event, and beats overran from 0.7 of a core.
+
+## The options
+
+The plan was shards that share nothing: a thread, a port, connections and a container each, with routes that name the shard. These are the designs that were weighed. Only the last was built, so the others' figures are earlier measurements or estimates.
+
+| design | for | against |
+| --- | --- | --- |
+| A port and a container for each core | Nothing crosses threads, so it should scale furthest | Four containers cost [12% of the score](logs-per-host.md). Firewalls and NAT need new ports, a worker needs a connection and a call for each shard, and 0.3.0's clients would use one shard. With 21 segments and uneven keys, the hottest of eight shards has far more than its share |
+| The same, with segments given to a shard only under load | A light host is cheap | Moving segments takes seconds, and the dense workload grows fivefold in five |
+| One port, steered by container in the kernel | No new ports | The container is inside the encrypted part, so clients would have to change. It needs as many containers |
+| A fixed thread for each shard | Simple | A sleep and wake costs 24 µs. Sixteen threads that wake three times a beat would add a fifth to the reference workload's CPU |
+| **One port, shards by kind of work, and threads by load** | Nothing changes for clients or deployments. A worker has one connection to a host. It reacts in a tenth of a second | Appends cross threads. One container's writes are still one thread's work |
+
+Four fifths of a host's work is not a container's own: it is datagrams, answers, TLS and deliveries. So those are divided by sender, which the kernel does evenly for nothing, and hosts have only two containers.
+
+## Wrong guesses in the first version
+
+It was measured on a virtual machine of 32 AMD EPYC cores, with TLS and etcd, plain builds, files in memory and commits every 3 s. That machine lost up to a tenth of its time to other tenants, and these are single runs. CPU is the hosts' for each event.
+
+| | before | first version |
+| --- | --- | --- |
+| three hosts, 40,000 a second, beside two other such runs | 51 and 49 µs, on 2 threads | 63 and 65 µs with one container, 68 and 67 with two, on up to 8 threads |
+| one host on 8 cores, 100,000 a second | not run | keeps up, with an ack p99 of 79 ms and 3.9 cores |
+| the same, 150,000 and 200,000 | not run | collapses, with clients on connections. Four containers were no better |
+
+- **Threads were counted by the time that polls took.** A poll that waits for a core or a lock then looks like demand, and more threads make it wait longer. A host that used 0.85 of a core took seven. The clock now only decides whether urgent work leaves the main thread, and CPU time decides the rest.
+- **Every shard took the container's lock.** Its driver held that for a third of the time, so threads whose polls filled 80% of their time were on a CPU for 45%. Small writes now go through an inbox, and the shard does the bookkeeping of its own answers.
+- **A call that might follow a datagram read every shard's socket.** Once clients had fallen back to connections, every call did. That is now rationed.
+
+These three changes, and halving the beat above 40,000 appends a second, were made together, and not measured apart.
+
+## What was kept
+
+The bulk turns were to go too. But a light host, or one with a single core, has urgent and bulk work on one thread, and nothing else would keep a backlog from its writers. Each thread now has its own turns.
