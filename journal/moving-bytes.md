@@ -73,4 +73,8 @@ No function of ours has over 1%. So a loop of its own could save at most the cop
 | Holding an append without copying it | 0.1 µs | The receive would then go into cold memory, and a small append would keep a large frame. |
 | Holding appends in the object's own blocks | 0.5 µs | An object is sorted by segment, and its header and logged events come first. |
 
-By these shares, a log server that takes all of 300,000 events of 1 KB a second needs a little over half of its thread. `crates/log-server/examples/measure.rs` offers that load from many logs.
+By these shares, a log server that takes all of 300,000 events of 1 KB a second needs a little over half of its thread. `crates/log-server/examples/measure.rs` offers that load from many logs, but has not been run since it was given that and TLS.
+
+Nor has the file store been run at 1.2 GB/s. By the table its processes use 0.16 µs for each KB on a disk, and 0.5 in memory, mostly on threads other than the one that serves. So 1.2 GB/s would take 0.2 or 0.6 of a core.
+
+Blocks that are dropped while a listing is pending were suspected of being read back. The file store's profile showed no reads with commits every 3 s, so that was left. Commits every 10 s were not profiled.
