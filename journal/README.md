@@ -37,6 +37,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [containers](containers.md): runs, spans, marks and throttling in a host.
 - [host-rooms](host-rooms.md): dividing the host into a node, a shard, a service and a front end, and showing that nothing changed.
 - [cost-under-overload](cost-under-overload.md): keeping an event's cost down on an overloaded host, and slowing writers evenly on slow storage.
+- [one-rule-for-waiting](one-rule-for-waiting.md): ending the limit on writers that throttled itself, and the detours round a host that is only busy.
 - [one-round-commits](one-round-commits.md): why a worker stops its input just before a long tick, and why objects stay on their host's machine.
 - [long-term-storage](long-term-storage.md): making a put durable, and cheap.
 - [object-identity](object-identity.md): why a copy of a cluster cannot destroy the original's objects, even if nothing detects it.

@@ -19,6 +19,8 @@ A container is *behind* if, for most of the last second, its thread was never id
 
 ## Writers' share
 
+This limit [has been replaced](one-rule-for-waiting.md).
+
 The first rule held writers back only while a transaction's append was overdue. **That was a wrong guess.** A trace of one container showed writers storing 15 MB/s and three stages 3 to 6 MB/s, with about 1 MB held.
 The stages were waiting where no queue showed it, presumably in sockets and for deliveries. So writers are now held back whenever stages are at work on a container that is behind.
 In the same kind of run, the stages then stored 16 to 36 MB/s, and the longest commit fell from 9.6 s to 2.8 s. Large detours were stopped in the same step, so that gain is not the share's alone.
