@@ -77,4 +77,6 @@ A native reader's position inside a batch used to count the records to pass over
 - Two of Kafka's verifiable consumers, one of them static, got 30,000 records once each with no rebalance, while hosts and controllers were killed and frozen and both the topic and the coordinators' log were scaled.
 - Debezium and MirrorMaker 2 at first showed a few repeats under those faults. Connect turns its producers' idempotence off, and with it on there were none.
 - One of franz-go's tests failed on `max.message.bytes=10485760`, as MirrorMaker would have on many clusters' topics. A higher limit than the store's is now taken and ignored.
+- 48 seeds each of the storms for groups and for compacted topics passed, as did 700 of the fuzzer for groups and SASL.
+- 17 of the 22 mutants were planted together in one build. 15 failed their own tests at the expected check. `thinned-batch-loses-its-offset` failed the test that it now names, and so hid `compacted-retry-refused`. It made its first test spin, since `consume` there has no bound. The other five have not been run.
 - The command of release 0.3.0 listed a cluster that had a topic `_hidden`.
