@@ -69,3 +69,11 @@ A thread that punctuates before it has ever sent offsets has no tie to its membe
 
 A delayed EndTxn can end the next transaction in Kafka (KAFKA-17754). A client repeats a request only on a new connection, so the coordinator closes any that is older than the transaction's.
 A new coordinator does not know that age, and closes the first connection that asks. The cost is one reconnection. TxnOffsetCommit has the same rule, since a late copy would move offsets back.
+
+## What was checked
+
+- The simulated storm passed 52 seeds of 52. Its three workers keep state as Streams does, stall past their sessions, abort, and send late EndTxns, while the topic and the coordinators' log are scaled and nodes are struck.
+- Seven rules were switched off in turn. Five scenarios failed as they should, one only by a counter, and one passed. Those two were made stricter, and were not run again without their rules.
+- Kafka's copier, a copier on confluent-kafka, Streams' smoke test and Flink's sink were exact through faults, in one run each. Streams' frozen instance was fenced when it woke.
+- The id that is worked out for a thread of Streams matched the one that Streams 4.2 registered. No other version was tried.
+- A commit's latency has not been measured. By count, a transaction takes about ten log writes in turn, and three more with offsets.

@@ -124,6 +124,10 @@ impl<'a> Held<'a> {
             broker.env.count("kafka_transaction_resumed");
             held.settle(row, None).await?;
         }
+        if let Some(mut row) = held.row.clone().filter(|row| row.cluster != broker.client.cluster()) {
+            row.fence_after_restore(broker.client.cluster(), held.spare_id());
+            held.save_fenced(row).await?;
+        }
         Ok(held)
     }
 
@@ -150,11 +154,7 @@ impl<'a> Held<'a> {
             (row.instance, row.previous) = (self.broker.env.random(), None);
         }
         let producer = row.producer;
-        match row.open() {
-            Some(_) => self.end_open(row, false, Epoch::IsFenced).await?,
-            None => self.save(row).await?,
-        }
-        Ok(producer)
+        self.save_fenced(row).await.map(|()| producer)
     }
 
     /// Its epoch is 0, from which Flink knows that it has no earlier transaction to abort.
@@ -163,8 +163,8 @@ impl<'a> Held<'a> {
         let held = || self.shard.tables().transactional_ids.values().filter(|it| it.owner == owner).count();
         caller.require_quota(Resource::NamedWriters, || held() + 1)?;
         self.shard.require_room(2 * (MEMORY_BYTES_PER_ROW + self.id.len()))?;
-        let instance = self.broker.env.random();
-        self.save(StoredId { owner, instance, producer, timeout, ..StoredId::default() }).await?;
+        let (cluster, instance) = (self.broker.client.cluster(), self.broker.env.random());
+        self.save(StoredId { owner, cluster, instance, producer, timeout, ..StoredId::default() }).await?;
         Ok(producer)
     }
 
@@ -302,7 +302,15 @@ impl<'a> Held<'a> {
     async fn fence(&mut self) -> Outcome<()> {
         let mut row = self.row.clone().expect("it has an open transaction");
         row.raise_epoch(self.spare_id());
-        self.end_open(row, false, Epoch::IsFenced).await
+        self.save_fenced(row).await
+    }
+
+    /// `row` has its new epoch. Any open transaction is aborted.
+    async fn save_fenced(&mut self, row: StoredId) -> Outcome<()> {
+        match row.open() {
+            Some(_) => self.end_open(row, false, Epoch::IsFenced).await,
+            None => self.save(row).await,
+        }
     }
 
     /// Its shadows are closed first, so that no later batch is acknowledged into them. A fenced `row` has its new epoch.

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anabranch_model::{ClientName, Segment, StreamId, Timestamp, TxnId};
+use anabranch_model::{ClientName, ClusterId, Segment, StreamId, Timestamp, TxnId};
 use kafka_protocol::ResponseError as Code;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,8 @@ pub struct ProducerEpoch {
 pub struct StoredId {
     /// The first client to use it, in a secure cluster.
     pub owner: Option<ClientName>,
+    /// In which it was last used.
+    pub cluster: ClusterId,
     /// Tells the producer that has it now from earlier ones, although each goes through many epochs.
     pub instance: u64,
     pub producer: ProducerEpoch,
@@ -131,6 +133,16 @@ impl StoredId {
             epoch => ProducerEpoch { epoch, ..self.producer },
         };
         self.sequences.clear();
+    }
+
+    /// Its producer may have gone on after the backup, with any later epoch, and with records that are lost.
+    pub fn fence_after_restore(&mut self, cluster: ClusterId, spare_id: i64) {
+        self.raise_epoch(spare_id);
+        (self.cluster, self.producer) = (cluster, ProducerEpoch { id: spare_id, epoch: 0 });
+        // If its epoch stayed, a commit that names that may be of a later transaction.
+        self.last
+            .iter_mut()
+            .for_each(|txn| txn.successor = txn.successor.filter(|next| *next != txn.producer));
     }
 
     pub fn require_current(&self, producer: ProducerEpoch) -> Outcome<()> {

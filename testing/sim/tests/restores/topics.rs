@@ -2,7 +2,7 @@
 
 use anabranch_client::{Retention, StreamSettings};
 use anabranch_records::Batch;
-use anabranch_sim::kafka::{self, Connection, batch, fetch_request};
+use anabranch_sim::kafka::{self, Connection, Protocol, Transactor, batch, fetch_request};
 
 use super::*;
 
@@ -81,4 +81,36 @@ fn offsets_after_a_restore_stay_when_the_records_before_them_expire() {
         assert_eq!(connect(&site).await.offset_at(TOPIC, 0, -2).await.unwrap(), Ok(restart + 1));
         assert_eq!(produce(&site, "next").await, restart + 1);
     });
+}
+
+#[test]
+fn a_transaction_that_began_before_a_restore_is_not_called_committed_unless_the_backup_has_it() {
+    for protocol in Protocol::BOTH {
+        World::run(1, async move |world| {
+            let old = Deployment::start(&world, with_listeners()).await;
+            let client = old.client().await;
+            client.create_topic(TOPIC, 1, None, Default::default()).await.unwrap();
+            let seeds = old.host_addresses().iter().map(kafka::address_beside).collect();
+            let cluster = kafka::Cluster { env: world.env(), seeds };
+            let mut producers = ["open", "later"].map(|id| Transactor::new(&cluster, id, protocol));
+            for producer in &mut producers {
+                producer.init().await.unwrap();
+                producer.send(TOPIC, 0, &["kept"]).await.unwrap();
+                producer.commit().await.unwrap();
+            }
+            producers[0].send(TOPIC, 0, &["lost"]).await.unwrap();
+            let backup = back_up(&old, &client).await;
+            producers[1].send(TOPIC, 0, &["lost"]).await.unwrap();
+
+            let site = promoted(&old, &backup).await;
+            for producer in &mut producers {
+                assert_eq!(producer.commit().await, Err(kafka_protocol::ResponseError::ProducerFenced));
+                producer.init().await.unwrap();
+                producer.send(TOPIC, 0, &["new"]).await.unwrap();
+                producer.commit().await.unwrap();
+            }
+            let values = Vec::from_iter(read_from(&site, 0).await.into_iter().map(|(_, value)| value));
+            assert_eq!(values, ["kept", "kept", "new", "new"]);
+        });
+    }
 }
