@@ -16,7 +16,6 @@ Two smaller races were fixed with them. A reader could miss the end of a takeove
 
 ## What is left
 
-- A dropped `Task` may still be in a poll on another thread. So a takeover's watchdog can set `is_out_of_reach` after `hold` has cleared it, and the host then reports that of a container which serves.
 - An append that comes between `set_tenant` and `empty_takeover_buffer` overtakes those in the buffer. One that comes just before can miss both the container and the buffer, and be turned away. Either costs a retry.
 
-The helper threads of bug 229, and its test, have given way to [shards](../shards.md). Those make both of the races above likelier.
+A takeover's watchdog could also still be running on another thread, and report a container that serves as out of reach. That is now ignored. The helper threads of bug 229, and its test, have given way to [shards](../shards.md).

@@ -5,5 +5,4 @@ These patches have not passed `make test`, and no test reads them. Take one up w
 | patch | what it does | state |
 | --- | --- | --- |
 | `reproductions.patch` | Scripts that test keepers on real processes, their tester's verdicts, and ports of older reproductions | Apply it outside the tree. Nobody has checked the ports of `copies/1` and `suspected/38` |
-| `shards.patch` | Tests the inbox between shards in 24 simulated storms, and that a stored cluster gains containers. Fixes the watchdog of bug 225, and renames `host/shard`, which is no shard | Its tests and 23 of takeovers pass |
 | `repair-pace.patch` | A repair of a ledger sends smaller batches, with pauses, when they are late | Its test passes without it too, so [no gain is shown](../one-rule-for-waiting.md). It was never run on real processes |

@@ -4,13 +4,14 @@
 //!
 //! - `node` is what the process has once: its registration, storage, probes and tokens, and its link to the controller.
 //! - `relay` reaches other hosts.
-//! - `shard` takes containers over, and runs them.
-//! - `route` chooses between the shard and another host.
+//! - `containers` takes containers over, and runs them.
+//! - `route` chooses between those and another host.
 //! - `service` checks rights, and appends, reads and finds, for any front end.
 //! - `native` is the front end for Anabranch's own protocol.
 
 mod answer;
 pub mod backup;
+mod containers;
 mod native;
 mod node;
 mod offline;
@@ -18,7 +19,6 @@ mod relay;
 mod route;
 mod server;
 mod service;
-mod shard;
 mod tuning;
 
 pub use anabranch_container::Settings;

@@ -10,13 +10,13 @@ use anabranch_registry::Registry;
 use anabranch_storage::LongTerm;
 
 use crate::Settings;
+use crate::containers::Containers;
 use crate::native::FrontEnd;
 use crate::node::wrong_registry::{record_log_servers, require_own_registry};
 use crate::node::{Node, NodeHandle, Supervisor, first_start};
 use crate::relay::OtherHosts;
 use crate::route::Router;
 use crate::service::Service;
-use crate::shard::Shard;
 
 /// Serves until the process ends. Fails only if the registry refuses it, `storage` is not the cluster's, or it
 /// [must restart](anabranch_model::Error::MustRestart).
@@ -51,18 +51,17 @@ async fn serve(
 ) -> Result<Infallible> {
     let (node, badge_search) = Node::start(env, identity, registry, logs, storage, settings).await?;
 
-    // Each shard would have all of these to itself.
     let handle = NodeHandle::new(&node);
     let server = handle.server(env);
     let others = OtherHosts::new(env, &handle);
-    let shard = Shard::new(env, &handle, &others);
-    let _timekeeper = shard.keep_time();
-    let service = Service::new(env, Router::new(env, &handle, &shard, &others));
+    let containers = Containers::new(env, &handle, &others);
+    let _timekeeper = containers.keep_time();
+    let service = Service::new(env, Router::new(env, &handle, &containers, &others));
     let front_end =
-        FrontEnd::start(env, &handle, service, &listener.address(), &shard.receive_batcher().lull);
+        FrontEnd::start(env, &handle, service, &listener.address(), &containers.receive_batcher().lull);
     let server = front_end.serve(server);
 
-    let supervisor = Supervisor::new(&node, shard, front_end.master_key_setter());
+    let supervisor = Supervisor::new(&node, containers, front_end.master_key_setter());
     let server = supervisor.serve(node.serve(server));
     tokio::select! {
         biased;

@@ -51,6 +51,9 @@ pub trait Platform: Send + Sync + 'static {
     fn spawn_ahead(&self, task: BoxFuture<'static, ()>) {
         self.spawn(task);
     }
+    fn thread(&self) -> usize {
+        threads::index()
+    }
     fn threads(&self) -> usize {
         1
     }
@@ -119,7 +122,7 @@ impl Env {
 
     /// Which of the threads for shards is calling. It is under [`MOST_THREADS`](crate::MOST_THREADS), and 0 for any other.
     pub fn thread(&self) -> usize {
-        threads::index()
+        self.platform.thread()
     }
 
     /// The same, but what it counts is among the other's metrics.

@@ -223,6 +223,11 @@ impl Platform for Simulated {
         self.world.state().descriptor_limit(self.process.node)
     }
 
+    fn thread(&self) -> usize {
+        let state = self.world.state();
+        xxhash_rust::xxh3::xxh3_64(&state.polls.to_le_bytes()) as usize % state.threads
+    }
+
     fn confines_panics(&self) -> bool {
         self.world.state().confines_panics
     }

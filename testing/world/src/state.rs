@@ -85,6 +85,7 @@ pub(crate) struct State {
     pub time_limit: Micros,
     pub longest_poll: Micros,
     pub confines_panics: bool,
+    pub threads: usize,
     pub panics_at: Option<&'static str>,
     /// When a pause or a fault of the network was last seen to be in force.
     pub disturbed_at: Option<Micros>,
@@ -109,6 +110,7 @@ impl State {
             time_limit: DEFAULT_TIME_LIMIT,
             longest_poll: 0,
             confines_panics: false,
+            threads: 1,
             panics_at: None,
             disturbed_at: None,
             rested_at_poll: 0,

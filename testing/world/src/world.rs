@@ -142,6 +142,11 @@ impl World {
         self.state().confines_panics = true;
     }
 
+    /// Has each poll seem to be on any of so many threads, so that shards pass work to each other as a busy host's do.
+    pub fn feign_threads(&self, count: usize) {
+        self.state().threads = count;
+    }
+
     /// Plants a bug: whoever counts this event panics.
     pub fn panic_at(&self, event: &'static str) {
         self.confine_panics();

@@ -1,4 +1,4 @@
-//! All that passes between a node and a shard.
+//! All that passes between a node and its containers.
 //!
 //! Each method gives a constant of the process or a value that is watched, or sends a notice, or makes a call with one reply.
 //! None lends a container, a slot or a lock. So both handles could be channels between threads.
@@ -22,12 +22,12 @@ use super::process::Node;
 use super::routes::RouteTable;
 use super::tokens::Credentials;
 
-/// What a node may ask of a shard.
-pub(crate) trait ShardHandle: Send + Sync {
+/// What a node may ask of its containers.
+pub(crate) trait ContainersHandle: Send + Sync {
     /// Each is later than the last.
     fn assign(&self, assign: &Arc<Assign>);
 
-    fn report(&self) -> ShardReport;
+    fn report(&self) -> ContainersReport;
 
     /// The orders take their place in line at once.
     fn obey(&self, orders: ApplyOrders) -> BoxFuture<'static, Result<OrdersApplied>>;
@@ -35,8 +35,8 @@ pub(crate) trait ShardHandle: Send + Sync {
     fn usage(&self, container: ContainerId) -> Result<BTreeMap<ClientId, Usage>>;
 }
 
-/// A shard's part of a [`HostReport`](anabranch_wire::calls::orders::HostReport), which describes the fields.
-pub(crate) struct ShardReport {
+/// Their part of a [`HostReport`](anabranch_wire::calls::orders::HostReport), which describes the fields.
+pub(crate) struct ContainersReport {
     pub containers: Vec<ContainerReport>,
     pub ready_for: Vec<ContainerId>,
     pub out_of_reach: Vec<ContainerId>,
@@ -44,7 +44,7 @@ pub(crate) struct ShardReport {
     pub failing_pulls: BTreeSet<(ContainerId, ContainerId)>,
 }
 
-/// What a shard, and the service and the front end above it, may ask of their node.
+/// What the containers, and the service and the front end above them, may ask of their node.
 #[derive(Clone)]
 pub(crate) struct NodeHandle(Arc<Node>);
 
@@ -53,7 +53,7 @@ impl NodeHandle {
         Self(node.clone())
     }
 
-    // What a shard is built from.
+    // What they are built from.
 
     pub fn name(&self) -> &NodeName {
         &self.0.name
@@ -90,7 +90,7 @@ impl NodeHandle {
             .with_limits(ServerLimits::for_memory(self.0.settings.memory_bytes))
     }
 
-    /// For one shard's containers. The beat, the scheduler and the cache's budget are new, and the rest is the node's.
+    /// The beat, the scheduler and the cache's budget are new, and the rest is the node's.
     pub fn container_context(&self, env: &Env) -> ContainerContext {
         let node = &self.0;
         ContainerContext {

@@ -1,7 +1,7 @@
-//! What a host has once, however many shards it has: its place in the cluster, its storage, its probes, its tokens, and
+//! What a host has once, however many containers it has: its place in the cluster, its storage, its probes, its tokens, and
 //! its link to the controller.
 //!
-//! A node knows no container. It reaches a shard only through a [`ShardHandle`], and is reached only through a [`NodeHandle`].
+//! A node knows no container. It reaches them only through a [`ContainersHandle`], and is reached only through a [`NodeHandle`].
 
 mod continuity;
 pub mod first_start;
@@ -18,6 +18,6 @@ pub mod tokens;
 mod witnesses;
 pub mod wrong_registry;
 
-pub(crate) use self::handle::{NodeHandle, ShardHandle, ShardReport};
+pub(crate) use self::handle::{ContainersHandle, ContainersReport, NodeHandle};
 pub(crate) use self::process::Node;
 pub(crate) use self::supervisor::Supervisor;

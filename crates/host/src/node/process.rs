@@ -1,4 +1,4 @@
-//! Registers a host's process, and keeps up what all its shards share.
+//! Registers a host's process, and keeps up what all its containers share.
 
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
@@ -117,7 +117,7 @@ impl Node {
         Ok((Arc::new(node), search))
     }
 
-    /// Adds the services that need no shard: health, tokens and releases.
+    /// Adds the services that need no container: health, tokens and releases.
     pub fn serve(&self, server: Server) -> Server {
         let (probes, boot) = (self.probes.clone(), self.boot);
         let server =

@@ -1,4 +1,4 @@
-//! Passes the controller's assignments and orders on to the shard, and reports back for the whole host.
+//! Passes the controller's assignments and orders on to the containers, and reports back for the whole host.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use anabranch_wire::rpc::{Inbound, Server};
 use parking_lot::Mutex;
 
 use super::continuity;
-use super::handle::{ShardHandle, ShardReport};
+use super::handle::{ContainersHandle, ContainersReport};
 use super::health_report::health_report;
 use super::lost_leader::LastLeader;
 use super::process::Node;
@@ -22,9 +22,9 @@ use crate::tuning::TIMER_GRAIN;
 
 pub(crate) struct Supervisor {
     node: Arc<Node>,
-    shard: Arc<dyn ShardHandle>,
+    containers: Arc<dyn ContainersHandle>,
     set_master_keys: Box<dyn Fn(&MasterKeys) + Send + Sync>,
-    /// It is held while the shard is told or asked, so that a report is of the assignment that it names.
+    /// It is held while they are told or asked, so that a report is of the assignment that it names.
     assigned: Mutex<Assigned>,
 }
 
@@ -40,11 +40,12 @@ impl Supervisor {
     /// `set_master_keys` is given those of each assignment, in order.
     pub fn new(
         node: &Arc<Node>,
-        shard: Arc<dyn ShardHandle>,
+        containers: Arc<dyn ContainersHandle>,
         set_master_keys: impl Fn(&MasterKeys) + Send + Sync + 'static,
     ) -> Arc<Self> {
         let set_master_keys = Box::new(set_master_keys);
-        let this = Arc::new(Self { node: node.clone(), shard, set_master_keys, assigned: Mutex::default() });
+        let this =
+            Arc::new(Self { node: node.clone(), containers, set_master_keys, assigned: Mutex::default() });
         let examined = Arc::downgrade(&this);
         node.env.metrics().examine_with(move || {
             examined.upgrade().map(|it| health_report(&it.host_report(), it.why_left_out()))
@@ -83,7 +84,7 @@ impl Supervisor {
             }
             OrdersCall::ApplyOrders(Inbound { request, responder, .. }) => {
                 continuity::on_message_from(request.leader, &node.continuity);
-                answer(&node.env, responder, self.shard.obey(request));
+                answer(&node.env, responder, self.containers.obey(request));
             }
             OrdersCall::SetContinuity(Inbound { request, responder, .. }) => {
                 if request.host == node.boot {
@@ -100,7 +101,7 @@ impl Supervisor {
                 answer(&node.env, responder, async move { Ok(checker.check_storage(request).await) });
             }
             OrdersCall::GetClientUsage(Inbound { request, responder, .. }) => {
-                responder.finish(self.shard.usage(request.container).map(|mut usage| {
+                responder.finish(self.containers.usage(request.container).map(|mut usage| {
                     for (client, count) in connections() {
                         usage.entry(client).or_default().0.insert(Resource::Connections, count as u64);
                     }
@@ -115,7 +116,7 @@ impl Supervisor {
         if assign.version <= assigned.latest.version {
             return;
         }
-        // First, so that the writes that the shard fails are answered with their new owner.
+        // First, so that the writes that its containers fail are answered with their new owner.
         node.routes.publish(&assign, node.credentials.is_some());
         node.storage_checks.note_owners(&assign, &node.name);
         node.claim.on_assignment(&assign, &node.name);
@@ -131,7 +132,7 @@ impl Supervisor {
             assigned.log_probes =
                 Some((is_sick, node.env.spawn(node.logs.clone().probe_idle_links(is_sick))));
         }
-        self.shard.assign(&assign);
+        self.containers.assign(&assign);
         if other_owners(&assigned.latest, &node.name) != other_owners(&assign, &node.name) {
             node.probes.probe_storage_now();
         }
@@ -155,7 +156,8 @@ impl Supervisor {
         let (node, assigned) = (&self.node, self.assigned.lock());
         // Containers read it under their own locks, so it must not be borrowed while one of those is waited for.
         let continuity = *node.continuity.borrow();
-        let ShardReport { containers, ready_for, out_of_reach, reach, failing_pulls } = self.shard.report();
+        let ContainersReport { containers, ready_for, out_of_reach, reach, failing_pulls } =
+            self.containers.report();
         HostReport {
             host: node.name.clone(),
             boot: node.boot,

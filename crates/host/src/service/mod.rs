@@ -1,6 +1,6 @@
 //! What may be asked of a host, by any front end, and whichever host owns the container.
 //!
-//! A front end is given this, and no shard or container. Each request must first be [`Authorized`].
+//! A front end is given this, and no container. Each request must first be [`Authorized`].
 
 mod append;
 mod authorize;
@@ -43,7 +43,7 @@ pub(crate) struct Service {
 
 impl Service {
     pub fn new(env: &Env, router: Router) -> Arc<Self> {
-        let reads = ReadContext::new(env, router.node.settings(), &router.shard.receive_batcher().beat);
+        let reads = ReadContext::new(env, router.node.settings(), &router.containers.receive_batcher().beat);
         let router = Arc::new(router);
         Arc::new(Self { authorizer: Authorizer::new(env, &router), env: env.clone(), router, reads })
     }
@@ -99,7 +99,7 @@ impl Service {
     // For other nodes, and for backups.
 
     pub async fn pull(&self, pull: Authorized<Pull>) -> Result<(Vec<Pulled>, Vec<Bytes>)> {
-        self.router.shard.fetch_pieces(pull.into_parts().0).await
+        self.router.containers.fetch_pieces(pull.into_parts().0).await
     }
 
     pub fn identify_segment(&self, request: &Authorized<IdentifySegment>) -> Result<Identified> {
@@ -127,7 +127,7 @@ impl Service {
     }
 
     pub async fn controller_seed(&self, part: Authorized<GetControllerSeedPart>) -> Result<Bytes> {
-        let seed = self.router.shard.seed(LogId::Controller).await?;
+        let seed = self.router.containers.seed(LogId::Controller).await?;
         let seed = seed.ok_or_else(|| Error::Invalid("this cluster has not been restored".into()))?;
         Ok(seed.slice_ref(seed.chunks(GetControllerSeedPart::BYTES).nth(part.0 as usize).unwrap_or_default()))
     }
@@ -136,11 +136,11 @@ impl Service {
 
     /// `None` unless it serves here.
     pub fn local_epoch(&self, container: ContainerId) -> Option<OwnerEpoch> {
-        self.router.shard.container(container).ok().map(|it| it.epoch)
+        self.router.containers.container(container).ok().map(|it| it.epoch)
     }
 
     pub fn has_backpressure_for(&self, append: &Append) -> bool {
-        self.router.shard.container(append.container).is_ok_and(|it| it.has_backpressure_for(append))
+        self.router.containers.container(append.container).is_ok_and(|it| it.has_backpressure_for(append))
     }
 
     /// For a writer that has found the segment sealed. `None` if there are more than `most`.
@@ -153,6 +153,6 @@ impl Service {
         let few = |state: &State| {
             state.segment(segment).ok()?.successors.as_ref().filter(|it| it.len() <= most).cloned()
         };
-        self.router.shard.container(container).ok()?.inspect(few)
+        self.router.containers.container(container).ok()?.inspect(few)
     }
 }

@@ -36,6 +36,8 @@ pub struct Deployment {
     pub tuning: Tuning,
     pub controllers: Vec<Arc<Process>>,
     pub backend: MemoryBackend,
+    /// How many a host asks for at its next start.
+    pub containers_per_host: Arc<Mutex<u32>>,
     hosts: Mutex<Vec<Arc<Process>>>,
     file_stores: Vec<Address>,
     storage: FileStore,
@@ -66,6 +68,7 @@ impl Deployment {
             storage: FileStore::new(&world.env(), &file_stores),
             file_stores,
             hosts: Mutex::default(),
+            containers_per_host: Arc::new(tuning.host.containers.into()),
             cluster,
             tuning,
             backend,
@@ -118,9 +121,11 @@ impl Deployment {
         settings.kafka = kafka.as_ref().map(|it| (it.advertised.clone(), it.inbox.clone()));
         let (file_stores, world) = (self.file_stores.clone(), self.world().clone());
         let (backend, restarts) = (self.backend.clone(), self.cluster.registry.restarts.clone());
+        let containers = self.containers_per_host.clone();
         let host = self.cluster.add(&name, move |env, registry| {
-            let (node, settings, storage) =
+            let (node, mut settings, storage) =
                 (node.clone(), settings.clone(), FileStore::new(&env, &file_stores));
+            settings.containers = *containers.lock();
             let (world, restarts, name) = (world.clone(), restarts.clone(), node.name.clone());
             // A storm loses the mount only once, so a host that starts after its return has no excuse.
             let has_returned = world.count(VANISHED_MOUNT) > 0 && !backend.is_swapped();

@@ -209,3 +209,18 @@ fn a_container_that_was_passed_over_loses_its_older_segments_when_it_is_retired(
         assert!(!is_there().await);
     });
 }
+
+#[test]
+fn hosts_that_restart_with_more_containers_share_out_a_stored_stream_among_them_and_lose_nothing() {
+    World::run(0, async |world| {
+        let mut cluster = Cluster::start(&world, u64::MAX).await;
+        cluster.write(15, |_, _| 2).await;
+        *cluster.rig.deployment.containers_per_host.lock() = 2;
+        cluster.rig.deployment.hosts().iter().for_each(|host| host.crash());
+        cluster.rig.deployment.hosts().iter().for_each(|host| host.start());
+        cluster.write(30, |_, _| 2).await;
+        cluster.await_counts(&[2; 2 * HOSTS]).await;
+        cluster.write(2, |_, _| 2).await;
+        cluster.audit().await;
+    });
+}

@@ -33,6 +33,7 @@ mod opening;
 mod order_batches;
 mod pulling;
 mod refusals;
+mod shards;
 mod shared_answers;
 mod short_beat;
 mod short_stalls;

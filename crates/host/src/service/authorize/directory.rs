@@ -221,7 +221,7 @@ pub(crate) fn identify_segment(
     container: ContainerId,
     segment: SegmentId,
 ) -> Result<Identified> {
-    router.shard.container(container)?.inspect(|state| state.identify(segment))
+    router.containers.container(container)?.inspect(|state| state.identify(segment))
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use super::unsent::Unsent;
 use crate::service::authorize::HeldRight;
 use crate::tuning::{SMALL_BYTES, STEP_BYTES, TAIL_BYTES, TIMER_GRAIN};
 
-/// What a shard's readers share.
+/// What a host's readers share.
 pub(crate) struct ReadContext {
     env: Env,
     beat: Arc<Beat>,

@@ -35,7 +35,7 @@ impl<'a> Reader<'a> {
         read: Authorized<Read>,
     ) -> Result<Self> {
         let (Read { request, client }, right) = read.into_parts();
-        router.shard.await_open_buffer(request.container).await;
+        router.containers.await_open_buffer(request.container).await;
         let source = match router.owner(request.container, request.no_relay)? {
             Owner::Local(container) => {
                 let open = LocalRead::open(context, &container, client.unwrap_or_default(), request);

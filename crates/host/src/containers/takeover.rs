@@ -16,7 +16,7 @@ use super::successor::Successor;
 use crate::node::NodeHandle;
 use crate::tuning::BLOCKED_TAKEOVER_AWAITED_FOR;
 
-/// What a shard's takeovers need of it.
+/// What a host's takeovers need of it.
 pub(super) struct Takeovers {
     pub env: Env,
     pub node: NodeHandle,

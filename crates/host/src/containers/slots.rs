@@ -1,4 +1,4 @@
-//! A slot for each container that is assigned to this shard, whether it serves yet or not.
+//! A slot for each container that is assigned to this host, whether it serves yet or not.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::successor::{Readiness, Successor};
 use super::takeover_buffer::TakeoverBuffer;
-use crate::node::ShardReport;
+use crate::node::ContainersReport;
 
 pub(super) struct Slots {
     context: ContainerContext,
@@ -108,7 +108,9 @@ impl Slots {
     }
 
     pub fn set_reach(&self, id: ContainerId, epoch: OwnerEpoch, reaches: bool) {
+        // A takeover's watchdog may still be running on another thread once the container serves.
         if let Some(slot) = self.lock().at_epoch(id, epoch)
+            && (reaches || matches!(slot.tenant, Tenant::Absent(_)))
             && std::mem::replace(&mut slot.is_out_of_reach, !reaches) == reaches
         {
             self.context.report_due.notify_waiters();
@@ -121,6 +123,7 @@ impl Slots {
             if !matches!(tenant, Tenant::Absent(Phase::TakingOver(_))) {
                 self.context.report_due.notify_waiters();
             }
+            slot.is_out_of_reach &= matches!(tenant, Tenant::Absent(_));
             (slot.tenant, slot.awaits_proof) = (tenant, false);
         }
     }
@@ -155,7 +158,7 @@ impl Slots {
         }
     }
 
-    pub fn report(&self) -> ShardReport {
+    pub fn report(&self) -> ContainersReport {
         let slots = self.lock();
         let containers =
             slots.own.iter().map(|(&container, ContainerSlot { epoch, tenant, .. })| match tenant {
@@ -170,7 +173,7 @@ impl Slots {
         let successors_reach = slots.successors.iter().filter_map(|(&id, it)| Some((id, it.reach()?)));
         let awaiting_proof = slots.own.iter().filter(|(_, it)| it.awaits_proof);
         let own_reach = awaiting_proof.filter_map(|(&id, it)| Some((id, it.reach?)));
-        ShardReport {
+        ContainersReport {
             containers: containers.collect(),
             ready_for: successors(Readiness::Ready).collect(),
             out_of_reach: successors(Readiness::OutOfReach).chain(out_of_reach).collect(),

@@ -1,6 +1,6 @@
-//! A share of a host's containers, with the beat, the scheduler and the cache that they have in common.
+//! A host's containers, with the beat, the scheduler and the cache that they have in common.
 //!
-//! A host has one shard. It follows the assignments that its node passes on. An assignment only says who should try.
+//! They follow the assignments that their node passes on. An assignment only says who should try.
 //! Whether a container can write is settled by its log, so a stale assignment can cost nothing but time.
 
 mod pull;
@@ -29,17 +29,17 @@ use self::pull::Puller;
 use self::slots::{ContainerSlot, Slots};
 use self::successor::Successor;
 use self::takeover::Takeovers;
-use crate::node::{NodeHandle, ShardHandle, ShardReport};
+use crate::node::{ContainersHandle, ContainersReport, NodeHandle};
 use crate::relay::OtherHosts;
 
-pub(crate) struct Shard {
+pub(crate) struct Containers {
     slots: Arc<Slots>,
     takeovers: Arc<Takeovers>,
     puller: Arc<Puller>,
     others: Arc<OtherHosts>,
 }
 
-impl Shard {
+impl Containers {
     pub fn new(env: &Env, node: &NodeHandle, others: &Arc<OtherHosts>) -> Arc<Self> {
         let context = node.container_context(env);
         let (slots, others) = (Slots::new(&context), others.clone());
@@ -96,7 +96,7 @@ impl Shard {
     }
 }
 
-impl ShardHandle for Shard {
+impl ContainersHandle for Containers {
     fn assign(&self, assign: &Arc<Assign>) {
         let Takeovers { env, node, context, logs, .. } = &*self.takeovers;
         let own = || assign.hosts.iter().filter(|host| host.host == *node.name());
@@ -128,7 +128,7 @@ impl ShardHandle for Shard {
         self.others.follow(assign);
     }
 
-    fn report(&self) -> ShardReport {
+    fn report(&self) -> ContainersReport {
         self.slots.report()
     }
 

@@ -200,7 +200,7 @@ impl Puller {
         Err(failure)
     }
 
-    /// From a container of this shard, or else from its owner.
+    /// From a container of this host, or else from its owner.
     pub async fn fetch_pieces(&self, request: Pull) -> Result<(Vec<Pulled>, Vec<Bytes>)> {
         if let Ok(holder) = self.slots.container(request.container) {
             return holder.serve_pull(&request).await;
