@@ -87,7 +87,7 @@ impl Worker {
                 if let (Error::Forgotten(_), Some(input)) = (&error, &input) {
                     self.owed.add(&error, input.clone());
                 }
-                self.take_less_after(&error, is_complete);
+                self.take_less_after(&error, is_complete, was_throttled);
                 self.work.iter_mut().for_each(|later| later.is_stray = true);
                 self.rewind(input.is_some());
                 Err(Failure { error, input, was_complete: is_complete })
@@ -192,15 +192,15 @@ impl Worker {
     }
 
     /// The worker would otherwise make the same transaction again, and lose it in the same way, for ever.
-    fn take_less_after(&mut self, error: &Error, was_complete: bool) {
+    fn take_less_after(&mut self, error: &Error, was_complete: bool, was_throttled: bool) {
         // These have nothing to do with its size.
         match error {
             Error::Aborted {
                 reason: AbortReason::MemberReplaced | AbortReason::PositionConflict, ..
             } => return,
-            // Another worker has given up its part.
+            // Another worker has given up its part. While this one is throttled, someone may have tired of waiting for it.
             Error::Aborted { reason: AbortReason::Requested, .. }
-                if was_complete && self.options.mode == CommitMode::Stage =>
+                if was_complete && !was_throttled && self.options.mode == CommitMode::Stage =>
             {
                 return;
             }
