@@ -54,7 +54,7 @@ pub struct ReplicatedState {
     flushed_at: Instant,
     /// A placement has yet to be let into the reserve. Hosts hear of it once all up to that flush is durable.
     placed: bool,
-    /// The same for a release of orders, since those may be what makes room.
+    /// The same for whatever lets orders reach a container, since those may be what makes room.
     released: bool,
     /// The entries before this may use the administrators' part of the reserve.
     reserved: Lsn,
@@ -118,6 +118,10 @@ impl ReplicatedState {
         );
         self.urge_if(!is_note && !matches!(record, Record::HandIn(..) | Record::Close(_)));
         self.placed |= matches!(record, Record::Placement(_));
+        if let Record::Placement(PlacementChange::HostUp { host, .. }) = &record {
+            let placement = &self.state().placement;
+            self.released |= placement.is_down(host) && !placement.served_by(host).is_empty();
+        }
         let is_vital = !is_note && !is_observation(&record);
         self.proposed = self.replicated.propose(record, SpaceClass::Control).next();
         if is_vital || self.state().changes.iter().any(|change| matches!(change, Change::Stream(_))) {
