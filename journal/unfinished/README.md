@@ -6,3 +6,4 @@ These patches have not passed `make test`, and no test reads them. Take one up w
 | --- | --- | --- |
 | `reproductions.patch` | Scripts that test keepers on real processes, their tester's verdicts, and ports of older reproductions | Apply it outside the tree. Nobody has checked the ports of `copies/1` and `suspected/38` |
 | `repair-pace.patch` | A repair of a ledger sends smaller batches, with pauses, when they are late | Its test passes without it too, so [no gain is shown](../one-rule-for-waiting.md). It was never run on real processes |
+| `host-faults.patch` | A script that breaks hosts and file stores in the middle of puts, and zones with their stand-ins, and checks the clients' records | Apply it outside the tree. It needs root. [Its runs](../testing-hosts.md) held, but for one that gave no verdict |
