@@ -45,7 +45,7 @@ def moto(log: Path) -> Iterator[str]:
 
 def is_tiered(host: str) -> bool:
     status = json.loads(subprocess.check_output([BINARY, "status", "--json", f"--connect={host}"]))
-    return [it["backlog_bytes"] for it in status["hosts"][0]["containers"]] == [0]
+    return [it["backlog_bytes"] for it in status["hosts"][0]["containers"]] == [0, 0]
 
 
 def test_a_restarted_host_reads_back_what_it_tiered_to_s3(

@@ -49,6 +49,8 @@ impl Deployment {
         let certs = Authority::open(&folder.path().join("certs")).unwrap().issue(&["localhost"]).unwrap();
         let mut flags = Role::ALL.map(|role| (role, vec![format!("--certs={}", certs.display())]));
         flags[Role::LogServer as usize].1.push(format!("--budget={BUDGET}"));
+        // With more than the release had, segments would move, and no description could be compared with its own.
+        flags[Role::Host as usize].1.push(anabranch_processes::ONE_CONTAINER.into());
         let launcher = Launcher {
             binary: BINARY.into(),
             folder: folder.path().into(),
