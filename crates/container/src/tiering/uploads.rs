@@ -4,7 +4,7 @@
 //! holds up only its own stream's.
 //!
 //! A log's room comes free only as uploads end. So on slow storage objects shrink, and less is under way at once.
-//! More large ones go at once only while the last was prompt, and none has taken twice as long as that did.
+//! More large ones go at once only while they have their usual size, the last was prompt, and none has taken twice as long as that did.
 
 use std::future::poll_fn;
 use std::task::Poll;
@@ -51,7 +51,10 @@ impl<T: Send + 'static> Uploads<T> {
     pub fn has_room(&self) -> bool {
         let bytes: u64 = self.all.iter().map(|upload| upload.bytes).sum();
         let object_bytes = self.object_bytes();
-        let is_prompt = self.last_took < PROMPT_UPLOAD && self.stalled_for() < 2 * self.last_took;
+        // A quiet stream's tiny object is prompt even on storage for which the others have had to shrink.
+        let is_prompt = object_bytes == self.usual_object_bytes
+            && self.last_took < PROMPT_UPLOAD
+            && self.stalled_for() < 2 * self.last_took;
         let most_large = if is_prompt { self.most_large_if_prompt } else { self.most_large };
         let large_would_fit = bytes + object_bytes <= most_large as u64 * object_bytes;
         self.all.len() < most_large * if large_would_fit { SMALL_OBJECT_SHARE } else { 1 }
