@@ -117,6 +117,6 @@ impl<'a> Census<'a> {
     }
 }
 
-fn doubt(why: impl std::fmt::Display) -> Error {
+pub(super) fn doubt(why: impl std::fmt::Display) -> Error {
     Error::Damaged(format!("a loss cannot be ruled out, since {why}"))
 }

@@ -15,7 +15,7 @@ use anabranch_platform::{Disk, Env};
 use anabranch_wire::calls::log_server::EntryInfo;
 use futures::future::join_all;
 
-use super::census::Census;
+use super::census::{Census, doubt};
 use super::gaps::Gaps;
 use crate::progress::Progress;
 use crate::tuning::ENTRIES_READ_AT_ONCE;
@@ -153,6 +153,7 @@ impl Journals {
         gaps: &Gaps,
         progress: &Progress,
     ) -> Result<OwnerEpoch> {
+        self.drop_damaged_sole_copies(log, gaps).await?;
         if gaps.are_accepted() {
             self.cut_until_replayable(log, gaps, progress).await?;
         }
@@ -175,6 +176,22 @@ impl Journals {
             gaps.note_in_log(gap(log, format!("every copy of entry {end} is damaged")))?;
         }
         if import.finish().await? { Ok(owner) } else { Err(no_snapshot(log, start)) }
+    }
+
+    /// An entry that is not known to have been acknowledged may have had one copy. If that is damaged, the log is in the
+    /// same doubt as when two folders are missing, and it ends there.
+    async fn drop_damaged_sole_copies(&mut self, log: LogId, gaps: &Gaps) -> Result<()> {
+        let (found, mut damaged) = (&self.logs[&log], Vec::new());
+        for (&(owner, lsn), copies) in found.entries.range(found.last_owner()..) {
+            if copies.places.len() == 1 && self.read(log, copies).await.is_none() {
+                gaps.note(doubt(format!(
+                    "the only copy of entry {lsn} of log {log} is damaged. Find any other folders, or give --accept-loss"
+                )))?;
+                damaged.push((owner, lsn));
+            }
+        }
+        self.logs.entry(log).or_default().entries.retain(|place, _| !damaged.contains(place));
+        Ok(())
     }
 
     /// Gives up the entries after a hole, unless there is a snapshot among them.
