@@ -60,6 +60,18 @@ Six hosts with two containers each, TLS and etcd, on 32 quiet cores. The load is
 No run broke a promise, and **none passed**. The failover was no longer the bottleneck: for many seconds after it nearly every write was late, as if four hosts could not carry the load.
 The changes were not measured one by one.
 
+These are single runs of the whole workloads at 76f32927, when hosts had shards. They came before the fix of [bug 1982](bugs/1982-detours-wait-for-the-budget.md). Other tenants disturbed all but the first: the third column is how long the machine's CPUs waited for them.
+
+| workload | longest write after each fault, s | waited, s | what it missed |
+| --- | --- | --- | --- |
+| `zone-at-peak.toml` | 0.76, 0.90 | 1 | Every limit of latency. The p99 of writes was 548 ms, and a commit took 3.7 s |
+| the same | 2.19, 1.55 | 372 | The same. A commit took 24 s |
+| `zone-loss.toml` | 0.54, 0.74 | 264 | A commit took 5.2 s, and the p99s were 117 ms for writes and 723 ms for commits |
+| `fast-failover.toml` | 0.59, 0.35, 0.56 | 87 | A commit took 0.34 s, where 0.3 is allowed |
+| `paused-owner.toml` | 0.43, 0.55 | 35 | The p99 of writes was 98 ms. Most late ones came at 66 and 67 s, just after the second host was thawed |
+
+None broke a promise. In the first, writes were late for many seconds while a zone was out and after it was back, though no thread of a server used over 0.6 of a core in the two samples. **That was not traced, and is the next thing to look at.**
+
 ## Wrong guesses
 
 - **That two watches are always enough.** With three of five hosts frozen, a client without datagrams had its gateway and both watches at frozen hosts, and waited 7 s. So a wait that outlasts a failover still gets a third.

@@ -24,7 +24,7 @@ use super::{
     Appender, InFlightAppend, Layout, LookedUp, Named, OutgoingAppend, SegmentMapCache, Stored, forgotten,
     is_throttled,
 };
-use crate::transport::{Answer, Awaited, Need, Purpose, Resume, Sent, StoreClock, Wait};
+use crate::transport::{Answer, Awaited, Hosts, Need, Purpose, Resume, Sent, StoreClock, Wait};
 use crate::tuning::{CHECKS_PER_DEADLINE, FULL_CALL_BYTES, SPINS_BEFORE_SLEEP};
 
 pub struct AppendSender<A> {
@@ -184,8 +184,8 @@ impl<A: Appender> AppendSender<A> {
                 }
                 Some((tickets, sent, reply)) = flights.next() => {
                     for (container, since) in self.answer(&tickets, sent.at, reply) {
-                        let retry = Purpose::Retry(Some(container));
-                        pauses.set(container, hosts.await_retry(retry, since, sent, Duration::MAX));
+                        let home = home_of_detour(&tickets, container);
+                        pauses.set(container, await_next_try(hosts, container, home, since, sent));
                     }
                 }
                 () = self.nudge.notified() => {}
@@ -445,6 +445,29 @@ fn call(
         }
         answered.map(|(written, _)| written)
     }))
+}
+
+fn home_of_detour(tickets: &[InFlightAppend], holder: ContainerId) -> Option<ContainerId> {
+    tickets.iter().filter(|it| it.append.container == holder).find_map(|it| match it.append.source {
+        Source::Detour { home, .. } => Some(home),
+        _ => None,
+    })
+}
+
+/// A holder checks the right to a detour with the detour's `home`, or else with the controller. Both may have failed
+/// together, and then it is the home's move that ends the trouble, since the holder stays where it is.
+async fn await_next_try(
+    hosts: &Arc<Hosts>,
+    container: ContainerId,
+    home: Option<ContainerId>,
+    since: Instant,
+    sent: Sent,
+) -> Resume {
+    tokio::select! {
+        biased;
+        why = hosts.await_retry(Purpose::Retry(Some(container)), since, sent, Duration::MAX) => why,
+        Some(why) = async { Some(hosts.await_move(home?, sent.routes_version).await) } => why,
+    }
 }
 
 fn judge(outcomes: &[Outcome]) -> Answer {

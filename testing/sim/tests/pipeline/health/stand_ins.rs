@@ -10,6 +10,8 @@ use anabranch_platform::Env;
 use anabranch_sim::pipeline::{TicketHolder, Tuning};
 use anabranch_sim::{Credential, Shape};
 use anabranch_world::{Conditions, Node, World};
+use futures::FutureExt;
+use futures::future::join_all;
 
 use super::trial::ms;
 use super::waits::{Kind, Waits};
@@ -120,6 +122,51 @@ fn the_same_holds_for_a_zone_that_is_cut_off_though_clients_still_reach_it() {
         }
     };
     (0..3).for_each(|seed| lose_a_zone_among(18, seed, cut_off));
+}
+
+/// Each detour is turned away, since its holder can ask neither its home nor a controller whose stream that is.
+#[test]
+fn commits_go_on_with_the_moves_when_a_zone_of_a_secure_cluster_crashes_with_the_leader() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            world.set_tls(Credential::node());
+            let mut tuning = Tuning { hosts: 6, ..Tuning::default() };
+            (tuning.shape, tuning.host.containers) = (Shape { log_servers: 6, zones: 3, ..tuning.shape }, 2);
+            let rig = Rig::start(&world, tuning, 24).await;
+            world.set_conditions(Conditions::default());
+            let env = TicketHolder::new(&rig.deployment, "workers", "payments").await.unwrap().env;
+            world.sleep(6 * SECOND).await;
+            let mut workers = Vec::new();
+            for _ in 0..12 {
+                let hosts = rig.deployment.host_addresses();
+                let client = Client::connect_with(&env, &hosts, Settings::default()).await.unwrap();
+                let stream = client.stream("payments").await.unwrap();
+                let mut transaction = client.begin(60 * SECOND).await.unwrap();
+                for key in 0_u32..200 {
+                    transaction.write(&stream, key.to_le_bytes(), "12.50").await.unwrap();
+                }
+                transaction.flush().await.unwrap();
+                workers.push((stream, transaction));
+            }
+            let cluster = &rig.deployment.cluster;
+            let zone = cluster.shape.zone_of(rig.leader().await.node.name()).unwrap();
+            cluster.processes_in(zone).iter().for_each(|process| process.crash());
+            let began = world.elapsed();
+            let commits = workers.iter_mut().map(async |(stream, transaction)| {
+                for key in 0_u32..200 {
+                    transaction.write(stream, key.to_le_bytes(), "12.50").await.unwrap();
+                }
+                transaction.commit().await.unwrap();
+            });
+            // As while etcd elects a leader.
+            let registry = world.node("registry");
+            registry.pause();
+            futures::join!(world.sleep(ms(350)).map(|()| registry.resume()), join_all(commits));
+            let took = world.elapsed() - began;
+            println!("{took:.0?}, with {} detours", world.count("shadow_detoured"));
+            assert!(world.count("shadow_detoured") > 0 && took < SECOND, "seed {seed}: {took:?}");
+        });
+    }
 }
 
 /// No other host can take the log over, so the client has no one else to turn to.
