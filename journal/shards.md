@@ -32,6 +32,24 @@ It was measured on a virtual machine of 32 AMD EPYC cores, with TLS and etcd, pl
 
 These three changes, and halving the beat above 40,000 appends a second, were made together, and not measured apart.
 
+## The second version
+
+The same machine and method, with 38f9a0f8 against 33d93f14. CPU is that of all servers for each event, while all stages run. They are single runs, and the machine lost time to other tenants during the second pair and at 120,000.
+
+| | before | shards, with two containers |
+| --- | --- | --- |
+| three hosts, 40,000 a second | 45.8 µs, ack p99 14.0 ms | 47.1 µs, 13.8 ms, on one thread. With one container, 46.9 µs |
+| the same again, on a slower machine | 59.4 µs, 18.3 ms | 64.2 µs, 19.2 ms, on two threads |
+| whole-run scores of those two | 16,389 and 14,593 | 18,517 and 13,873 |
+| three hosts, 120,000 a second | 45.2 µs, **45 ms**, and fails | 47.5 µs, **16 ms**, and passes, on three or four threads |
+| one host on 8 cores, 100,000 a second | did not end in 50 s | ack p99 44 ms, commit p99 1.7 s |
+| the same, 150,000 | not run | keeps up, at 5.5 cores. Ack p99 37 ms, commit p99 2.7 s |
+
+So three times the reference load now passes, and a light host costs 3 to 8% more. The aim of 200,000 a second within the limits is missed. Four times the load and the dense workload were run only on the first version, and failed.
+
+At 150,000 no urgent shard had over 0.34 of a thread. The heaviest were connections' shards, at up to 0.84: 24 workers fall unevenly on eight shards by chance, and a connection never changes its shard.
+At 100,000 a third of the host's samples were the kernel clearing and filling objects' pages, on threads that the packing does not count. Why commits are slow was not traced. Look there first, and then give a heavy connection a shard of its own.
+
 ## What was kept
 
 The bulk turns were to go too. But a light host, or one with a single core, has urgent and bulk work on one thread, and nothing else would keep a backlog from its writers. Each thread now has its own turns.
