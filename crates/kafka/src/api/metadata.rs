@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anabranch_model::Right;
 use anabranch_records::Partition;
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::describe_cluster_response::DescribeClusterBroker;
@@ -27,6 +28,10 @@ use crate::tuning::LOOKUPS_AT_ONCE;
 
 /// What a topic or a partition takes in a response, before and after that is encoded.
 const ENTRY_BYTES: usize = 256;
+
+/// librdkafka parses a reply into four times its size, which is too little for short names with one replica and no id.
+/// So each topic has a field that clients skip.
+const PADDING_TAG: i32 = 100;
 
 pub async fn metadata(
     Call { broker, caller, version, .. }: Call,
@@ -105,6 +110,7 @@ async fn find(
 
 fn describe(brokers: &Brokers, name: TopicName, topic: Outcome<Arc<Topic>>) -> MetadataResponseTopic {
     let described = MetadataResponseTopic::default().with_name(Some(name));
+    let described = described.with_unknown_tagged_field(PADDING_TAG, Bytes::from_static(&[0; 24]));
     let description = match &topic {
         Ok(topic) => &topic.description,
         Err(it) if it.code == Code::NotLeaderOrFollower => {
