@@ -8,6 +8,9 @@ use kafka_protocol::protocol::StrBytes;
 /// A message may quote a client's text, and must fit in a string of the protocol.
 const MAX_MESSAGE_BYTES: usize = 512;
 
+/// A request with this outcome gets no reply, and its connection is closed. Its client then sends it again, if it still means it.
+pub const OLD_CONNECTION: Code = Code::NetworkException;
+
 pub type Outcome<T> = Result<T, Failure>;
 
 #[derive(Clone, Debug)]
@@ -25,6 +28,10 @@ impl Failure {
     /// The client asks again which broker leads, and then tries there.
     pub fn try_again(why: impl ToString) -> Self {
         Self::new(Code::NotLeaderOrFollower, why)
+    }
+
+    pub fn old_connection() -> Self {
+        Self::new(OLD_CONNECTION, "the request may be a late copy")
     }
 
     pub fn in_doubt() -> Self {

@@ -28,7 +28,7 @@ use kafka_protocol::messages::{
 use super::{Answer, Budget, Call};
 use crate::access::Caller;
 use crate::coordinators::{Change, Shard};
-use crate::failure::{Failure, Outcome, error_fields};
+use crate::failure::{Failure, OLD_CONNECTION, Outcome, error_fields};
 use crate::groups::{self, Committed, Group, Identity, hooks};
 use crate::request::Close;
 use crate::topics::Topic;
@@ -118,6 +118,7 @@ pub async fn commit(call: Call, request: OffsetCommitRequest) -> Result<Answer<O
     }
     let store = async {
         let shard = groups::shard_of(&call.broker, &name).await?;
+        shard.require_new_connection(call.connection)?;
         let turn = shard.lock(&name).await;
         groups::require_access(&shard, &name, &call.caller)?;
         let identity = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
@@ -137,6 +138,9 @@ pub async fn commit(call: Call, request: OffsetCommitRequest) -> Result<Answer<O
         written.await
     };
     let (stored, mut outcomes) = (store.await, outcomes.into_iter());
+    if stored.as_ref().is_err_and(|failure| failure.code == OLD_CONNECTION) {
+        return Err("its request may be a late copy".into());
+    }
     let mut answer = |index| {
         let outcome = stored.clone().and(outcomes.next().expect("each partition has one"));
         OffsetCommitResponsePartition::default()

@@ -16,7 +16,7 @@ use crate::failure::{Failure, Outcome, error_fields};
 use crate::groups;
 use crate::groups::hooks::{self, SentOffsets};
 use crate::request::Close;
-use crate::transactions::{Claim, Enlist, OLD_CONNECTION, remote};
+use crate::transactions::{Claim, Enlist, remote};
 use crate::tuning::{CALL_DEADLINE, MAX_TRANSACTION_PARTITIONS, MEMORY_BYTES_PER_ROW};
 
 /// From this version on, the producer has not told its coordinator of the group.
@@ -58,6 +58,9 @@ pub async fn commit(
 async fn store(call: &Call, request: &TxnOffsetCommitRequest, offsets: &NewOffsets) -> Outcome<()> {
     let (broker, group) = (&*call.broker, request.group_id.as_str());
     let (shard, place) = (groups::shard_of(broker, group).await?, broker.coordinators.place_of(group).await?);
+    if call.version < ADDS_GROUP {
+        shard.require_new_connection(call.connection)?;
+    }
     let enlist = Enlist {
         claim: Claim::new(&call.caller, request.producer_id.0, request.producer_epoch),
         may_add: call.version >= ADDS_GROUP,
@@ -91,7 +94,7 @@ async fn store(call: &Call, request: &TxnOffsetCommitRequest, offsets: &NewOffse
                 && old.connection.1 > call.connection
                 && call.version < ADDS_GROUP =>
         {
-            return Err(Failure::new(OLD_CONNECTION, "the request may be for an earlier transaction"));
+            return Err(Failure::old_connection());
         }
         Some(old) if old.txn > row.txn => return Err(ending()),
         Some(old) if old.txn == row.txn => row.pending.extend(old.pending.iter().cloned()),

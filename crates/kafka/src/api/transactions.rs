@@ -16,9 +16,9 @@ use kafka_protocol::messages::{
 
 use super::group_offsets::look_up;
 use super::{Answer, Call};
-use crate::failure::{Failure, Outcome, error_fields};
+use crate::failure::{Failure, OLD_CONNECTION, Outcome, error_fields};
 use crate::request::Close;
-use crate::transactions::{Claim, Enlist, Held, OLD_CONNECTION, ProducerEpoch, Wanted};
+use crate::transactions::{Claim, Enlist, Held, ProducerEpoch, Wanted};
 use crate::tuning::LONGEST_TRANSACTION_TIMEOUT;
 
 /// From these versions on, a producer can be told that it is fenced, and not only that its epoch is invalid.
@@ -30,7 +30,7 @@ const NO_PRODUCER: ProducerEpoch = ProducerEpoch { id: -1, epoch: -1 };
 
 pub(super) fn code_of<T>(outcome: &Outcome<T>, says_fenced: bool) -> Result<i16, Close> {
     match outcome.as_ref().map_err(|failure| failure.code) {
-        Err(OLD_CONNECTION) => Err("it is older than its producer's transaction".into()),
+        Err(OLD_CONNECTION) => Err("its request may be a late copy".into()),
         Err(Code::ProducerFenced) if !says_fenced => Ok(Code::InvalidProducerEpoch.code()),
         _ => Ok(error_fields(outcome).0),
     }
@@ -129,7 +129,7 @@ async fn add(call: &Call, id: &str, request: Enlist) -> Outcome<()> {
     let request = &request;
     let added = Held::with(&call.broker, id, |held| {
         Box::pin(async move {
-            held.admit_connection(&request.claim, call.connection, false)?;
+            held.admit_connection(&request.claim, call.connection)?;
             held.enlist(request).await
         })
     });
@@ -142,7 +142,7 @@ pub async fn end(call: Call, request: EndTxnRequest) -> Result<Answer<EndTxnResp
     let outcome = Held::with(&call.broker, &request.transactional_id, |held| {
         Box::pin(async move {
             if !raises_epoch {
-                held.admit_connection(&claim, call.connection, true)?;
+                held.admit_connection(&claim, call.connection)?;
             }
             held.end(&claim, request.committed, raises_epoch).await
         })

@@ -11,6 +11,8 @@
 //! | an event with no link | A transaction has committed it. It is applied. |
 
 use std::convert::Infallible;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anabranch_client::{Chain, ReadOptions, Reader, StoredEvent, Stream};
 use anabranch_model::{Error, Place, Result, Segment, StreamMap};
@@ -33,7 +35,13 @@ struct Log<'a> {
     tables: Charge,
 }
 
-pub async fn follow(env: &Env, stream: &Stream, map: &StreamMap, shard: &Shard) -> Result<Infallible> {
+pub async fn follow(
+    env: &Env,
+    stream: &Stream,
+    map: &StreamMap,
+    shard: &Shard,
+    connections: &AtomicU64,
+) -> Result<Infallible> {
     let (chain, segment) =
         (Chain::new(stream, shard.number.index() as u16), *map.segment_for(shard.number.hash()));
     let key = Some(shard.number.routing_key().to_vec());
@@ -44,7 +52,7 @@ pub async fn follow(env: &Env, stream: &Stream, map: &StreamMap, shard: &Shard) 
         Log { env, shard, chain, segment, reader, link, is_claimed: false, tables: shard.charge(0) };
     log.append(&[&Change::claim()]).await?;
     env.count("kafka_coordinator_loaded");
-    shard.note_loaded();
+    shard.note_loaded(connections.load(Relaxed));
     loop {
         let writes = shard.take_writes();
         let changes = Vec::from_iter(writes.iter().flat_map(|write| &write.changes));

@@ -158,7 +158,7 @@ impl Coordinators {
         let serve = async move {
             let follow = async {
                 let log = broker.coordinators.log.fresh().await?;
-                log::follow(&broker.env, &log.stream, &log.map, &own).await
+                log::follow(&broker.env, &log.stream, &log.map, &own, &broker.connections).await
             };
             let attend = async {
                 if own.loaded().await.is_ok() {

@@ -6,8 +6,8 @@
 use std::any::{Any, TypeId};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Deref;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use anabranch_model::{Event, Result};
@@ -41,6 +41,8 @@ pub struct Shard {
     pub(super) has_writes: Notify,
     locks: Mutex<BTreeMap<String, Weak<tokio::sync::Mutex<()>>>>,
     volatile: Mutex<BTreeMap<TypeId, Arc<dyn Any + Send + Sync>>>,
+    /// The number of the first connection that is newer than the tenure.
+    first_connection: AtomicU64,
     memory_bytes: usize,
     /// By its tables, its queue and its volatile state.
     held: Arc<Held>,
@@ -126,6 +128,7 @@ impl Shard {
             has_writes,
             locks,
             volatile,
+            first_connection: AtomicU64::new(0),
             memory_bytes,
             held,
         }
@@ -225,7 +228,19 @@ impl Shard {
         *self.phase.borrow() == Phase::Replaced
     }
 
-    pub(super) fn note_loaded(&self) {
+    /// A request can lie in a frozen listener's socket while its client goes on at another coordinator. It must not then
+    /// undo what that has stored. So one that changes an offset or a transaction is taken only on a connection that is
+    /// newer than the tenure.
+    pub fn require_new_connection(&self, connection: u64) -> Outcome<()> {
+        let is_new = connection >= self.first_connection.load(Relaxed);
+        is_new.then_some(()).ok_or_else(Failure::old_connection)
+    }
+
+    /// In a shard without rows there is nothing to undo, which spares a new cluster's clients a reconnection.
+    pub(super) fn note_loaded(&self, next_connection: u64) {
+        if self.tables().bytes() > 0 {
+            self.first_connection.store(next_connection, Relaxed);
+        }
         if !self.has_ended() {
             self.phase.send_replace(Phase::Serving);
         }

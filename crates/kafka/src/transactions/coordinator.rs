@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anabranch_client::{Chain, ChainedTransaction, Closed};
@@ -23,8 +22,6 @@ use crate::coordinators::{Change, Shard, Turn};
 use crate::failure::{Failure, Outcome};
 use crate::tuning::*;
 
-/// A request with this outcome gets no reply, and its connection is closed. See [`Held::admit_connection`].
-pub const OLD_CONNECTION: Code = Code::NetworkException;
 /// The chain of a transaction's [`LastCommit`]. A group's offsets have their shard's.
 const OWN_CHAIN: u16 = 4095;
 
@@ -170,19 +167,17 @@ impl<'a> Held<'a> {
 
     /// A producer whose epoch stays has nothing in its requests to tell one transaction from the next. But it sends a request
     /// again only on a new connection. So one on a connection that is older than the transaction may be a late copy.
-    ///
-    /// A new coordinator cannot tell how old the transaction is, and takes its end only on a connection that is yet to come.
-    pub fn admit_connection(&self, claim: &Claim, connection: u64, ends: bool) -> Outcome<()> {
-        let Some(row) = self.row_for(claim).ok().filter(|row| row.producer == claim.producer) else {
+    pub fn admit_connection(&self, claim: &Claim, connection: u64) -> Outcome<()> {
+        if !self.row_for(claim).is_ok_and(|row| row.producer == claim.producer) {
             return Ok(());
-        };
-        let (connections, is_unknown) = (self.shard.volatile::<Connections>(), ends && row.open().is_some());
+        }
+        self.shard.require_new_connection(connection)?;
+        let connections = self.shard.volatile::<Connections>();
         let mut connections = connections.0.lock();
-        let first = || if is_unknown { self.broker.connections.load(Relaxed) } else { connection };
-        let newest = connections.entry(self.id.clone()).or_insert_with(first);
+        let newest = connections.entry(self.id.clone()).or_insert(connection);
         if connection < *newest {
             self.broker.env.count("kafka_old_connection_closed");
-            return Err(Failure::new(OLD_CONNECTION, "the request may be for an earlier transaction"));
+            return Err(Failure::old_connection());
         }
         *newest = connection;
         Ok(())

@@ -3,7 +3,8 @@
 //! The members behave as Kafka Streams does: a new owner restores its state up to the changelog's end, and only then asks
 //! where its input goes on. Here the state is the number of inputs that have been handled.
 
-use anabranch_sim::kafka::{Member, Protocol, Transactor};
+use anabranch_sim::kafka::{Connection, Member, Protocol, Transactor};
+use anabranch_world::World;
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
 
@@ -197,4 +198,52 @@ fn assignment(member: &Member, partition: i32) -> SyncGroupRequestAssignment {
     SyncGroupRequestAssignment::default()
         .with_member_id(member.id.clone())
         .with_assignment(bytes.concat().into())
+}
+
+/// The late request is sent both during the freeze, and once the shard has had time to come back.
+#[test]
+fn a_commit_that_lay_in_a_frozen_coordinators_socket_undoes_no_later_one() {
+    for is_transactional in [false, true] {
+        World::run(1, async move |world| {
+            let site = &Site::start(&world, 4).await;
+            let (mut member, mut producer) =
+                (Member::new(&site.cluster, "app"), started(site, "app-1", Protocol::Old).await);
+            member.commit(TOPIC, &[(INPUT, 1)]).await.unwrap();
+            let address = member.coordinator().await;
+            let host = site
+                .rig
+                .deployment
+                .hosts()
+                .swap_remove(site.cluster.seeds.iter().position(|it| *it == address).unwrap());
+            let mut old = [site.connect(&address).await, site.connect(&address).await];
+            world.sleep(SECOND).await;
+            let (plain, in_transaction) = (
+                member.commit_request(TOPIC, &[(INPUT, 2)]),
+                producer.offsets_request(&member, TOPIC, &[(INPUT, 2)]),
+            );
+            let send_late = async |old: &mut Connection| match is_transactional {
+                true => old.send(&in_transaction, 3).await.ok(),
+                false => old.send(&plain, 8).await.ok(),
+            };
+            host.node.pause();
+            send_late(&mut old[0]).await;
+            match is_transactional {
+                true => producer.send_offsets(&mut member, TOPIC, &[(INPUT, 1000)]).await.unwrap(),
+                false => member.commit(TOPIC, &[(INPUT, 1000)]).await.unwrap(),
+            }
+            host.node.resume();
+            world.sleep(5 * SECOND).await;
+            for _ in 0..40 {
+                if member.coordinator().await != address {
+                    world.sleep(SECOND).await;
+                }
+            }
+            send_late(&mut old[1]).await;
+            world.sleep(2 * SECOND).await;
+            if is_transactional {
+                producer.commit().await.unwrap();
+            }
+            assert_eq!(member.committed(TOPIC, INPUT).await, Ok(1000));
+        });
+    }
 }
