@@ -15,3 +15,7 @@ This bug is **open**. It was found by reading, has not been run, and would lose 
 ## A possible fix
 
 Have `needs_a_move` hold while any seat has a stranded owner. The record that clears the last one must then be let into the reserve too, as in [bug 2100](2100-returned-owner-gets-no-orders.md).
+
+## Fix
+
+A container with a stranded owner counts as needing a move, and the record that ends that may use the log's reserve. A unit test checks the first. No test has a full log, so the second was only read.

@@ -15,7 +15,7 @@ use anabranch_schema::Migration;
 use anabranch_wire::rpc::{Call, Responder};
 
 use crate::policy::Pace;
-use crate::state::{Change, PlacementChange, Record, State, migration};
+use crate::state::{Change, PlacementChange, Record, SeatChange, State, migration};
 use crate::tuning::UNPACED_ENTRIES;
 
 impl StateMachine for State {
@@ -54,7 +54,7 @@ pub struct ReplicatedState {
     flushed_at: Instant,
     /// A placement has yet to be let into the reserve. Hosts hear of it once all up to that flush is durable.
     placed: bool,
-    /// The same for whatever lets orders reach a container, since those may be what makes room.
+    /// The same for whatever lets orders or pulls reach a container, since those may be what makes room.
     released: bool,
     /// The entries before this may use the administrators' part of the reserve.
     reserved: Lsn,
@@ -121,6 +121,9 @@ impl ReplicatedState {
         if let Record::Placement(PlacementChange::HostUp { host, .. }) = &record {
             let placement = &self.state().placement;
             self.released |= placement.is_down(host) && !placement.served_by(host).is_empty();
+        }
+        if let Record::Placement(PlacementChange::Seats(changes)) = &record {
+            self.released |= changes.iter().any(|(_, change)| *change == SeatChange::StrandedOwner(None));
         }
         let is_vital = !is_note && !is_observation(&record);
         self.proposed = self.replicated.propose(record, SpaceClass::Control).next();

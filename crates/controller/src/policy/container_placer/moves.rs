@@ -247,11 +247,12 @@ impl ContainerPlacer {
         self.contacts[&seat.host].reach.get(&container).copied().filter(|reach| reach.is_enough())
     }
 
-    /// Whether some container is not being served by a host that is well, can truncate its log, and is staying.
+    /// Whether some container is not being served by a host that is well, can truncate its log, is staying, and has its clients.
     pub fn needs_a_move(&self, placement: &Placement, now: Instant) -> bool {
         placement.seats.iter().any(|(&container, seat)| {
             !matches!(self.phase(container, seat), Some(Phase::Serving | Phase::Halted(_)))
                 || !placement.hosts.contains_key(&seat.host)
+                || seat.stranded_owner.is_some()
                 || placement.verdict_on(&seat.host).is_some()
                 || self.contacts[&seat.host].record.draining
                 || self.is_out_of_reach(container, seat, now)

@@ -202,6 +202,7 @@ fn clients_keep_to_an_owner_that_is_only_silent_until_another_host_serves() {
     hosts.report("b", &[(0, 2, Phase::TakingOver(None)), (1, 1, Phase::Serving)]);
     assert_eq!((hosts.after(1), stranded(&hosts)), (vec![], Some(name("a"))));
     hosts.report("b", &[(0, 2, Phase::Serving), (1, 1, Phase::Serving)]);
+    assert!(hosts.placer.needs_a_move(&hosts.placement, hosts.now), "a full log would keep the old routes");
     assert_eq!((hosts.after(0), stranded(&hosts)), (vec![], None));
 }
 
