@@ -1,6 +1,6 @@
 # Bug 2061: on a full log, the routes keep naming a stranded owner
 
-This bug is **open**. It was found by reading, has not been run, and would lose nothing.
+It was found by reading, has not been run, and would have lost nothing.
 
 ## How it would show
 
@@ -12,10 +12,6 @@ This bug is **open**. It was found by reading, has not been run, and would lose 
 
 `Leader::may_place` lets a change into a full log only while `needs_a_move` holds. The change that clears a stranded owner is due only once the new owner serves, which is when that stops holding. So it is dropped.
 
-## A possible fix
-
-Have `needs_a_move` hold while any seat has a stranded owner. The record that clears the last one must then be let into the reserve too, as in [bug 2100](2100-returned-owner-gets-no-orders.md).
-
 ## Fix
 
-A container with a stranded owner counts as needing a move, and the record that ends that may use the log's reserve. A unit test checks the first. No test has a full log, so the second was only read.
+A container with a stranded owner counts as needing a move, and the record that ends that may use the log's reserve, as in [bug 2100](2100-returned-owner-gets-no-orders.md). A unit test checks the first. No test has a full log, so the second was only read.
