@@ -178,5 +178,6 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [kafka-listener](kafka-listener.md): serving Kafka's clients from streams that split and merge, with offsets found by counting.
 - [kafka-groups](kafka-groups.md): the coordinators' log, consumer groups, SASL, and compacting batches of records.
 - [kafka-transactions](kafka-transactions.md): both of Kafka's protocols on shadows, and what keeps Streams' state true through a rebalance.
+- [testing-kafka](testing-kafka.md): an independent test of groups, transactions and compacted topics, through faults and restores.
 - [stand-ins](stand-ins.md): failover that is decided in advance, and told to clients in a few bytes.
 - [testing-hosts](testing-hosts.md): an independent attempt to break shards, stand-ins and objects written in place, on real processes.
