@@ -68,7 +68,8 @@ A thread that punctuates before it has ever sent offsets has no tie to its membe
 ## Late requests in the older protocol
 
 A delayed EndTxn can end the next transaction in Kafka (KAFKA-17754). A client repeats a request only on a new connection, so the coordinator closes any that is older than the transaction's.
-A new coordinator does not know that age, and closes the first connection that asks. The cost is one reconnection. TxnOffsetCommit has the same rule, since a late copy would move offsets back.
+A new coordinator does not know that age, and closes any connection that is older than its tenure. The cost is one reconnection.
+TxnOffsetCommit at first had only the first half of that rule, and OffsetCommit had neither, which [let a thawed host move offsets back](bugs/2080-late-commit-after-a-thaw.md).
 
 ## What was checked
 
