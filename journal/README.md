@@ -174,6 +174,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [changed-tests](changed-tests.md): older tests that those fixes changed, and how each change was checked.
 - [changed-tests/](changed-tests/README.md): every test that has changed since release 0.1.0, with a verdict on each.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what those fixes cost in speed and availability, and which formats they changed.
+- [crowds-of-clients](crowds-of-clients.md): 12,000 terminals on three hosts, how their trouble fed itself, and what still binds.
 - [shards](shards.md): using a host's cores, with one port and as few threads as its load needs.
 - [kafka-listener](kafka-listener.md): serving Kafka's clients from streams that split and merge, with offsets found by counting.
 - [kafka-groups](kafka-groups.md): the coordinators' log, consumer groups, SASL, and compacting batches of records.
