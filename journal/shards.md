@@ -45,7 +45,7 @@ The same machine and method, with 38f9a0f8 against 33d93f14. CPU is that of all 
 | one host on 8 cores, 100,000 a second | did not end in 50 s | ack p99 44 ms, commit p99 1.7 s |
 | the same, 150,000 | not run | keeps up, at 5.5 cores. Ack p99 37 ms, commit p99 2.7 s |
 
-So three times the reference load now passes, and a light host costs 3 to 8% more. The aim of 200,000 a second within the limits is missed. Four times the load and the dense workload were run only on the first version, and failed.
+So three times the reference load now passes, and a light host costs 3 to 8% more. The aim of 200,000 a second within the limits is missed. Four times the load was run only on the first version, and failed. The dense workload [passes at a quarter of its load, and not at half](crowds-of-clients.md).
 
 At 150,000 no urgent shard had over 0.34 of a thread. The heaviest were connections' shards, at up to 0.84: 24 workers fall unevenly on eight shards by chance, and a connection never changes its shard.
 At 100,000 a third of the host's samples were the kernel clearing and filling objects' pages, on threads that the packing does not count. Why commits are slow was not traced. Look there first, and then give a heavy connection a shard of its own.
