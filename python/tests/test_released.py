@@ -139,6 +139,11 @@ def test_a_later_use_of_a_name_is_not_taken_for_one_that_began_under_the_release
         go_on(client, 110)
 
 
+def standby_indexes() -> set[Path]:
+    """A file has `#` and a number after its name until it is whole."""
+    return {path for path in Path("standby").rglob("*index-*-standby-*") if "#" not in path.name}
+
+
 def test_a_standby_goes_on_at_the_releases_location_through_restarts_and_each_stage_is_restored() -> None:
     with socket.create_server(("127.0.0.1", 0)) as probe:
         listen = f"--listen=127.0.0.2:{probe.getsockname()[1]}"
@@ -152,11 +157,11 @@ def test_a_standby_goes_on_at_the_releases_location_through_restarts_and_each_st
                     stack.callback(standby.kill)
                 go_on(client, last)
                 # The first may have been under way already.
-                before, new = set(Path("standby").rglob("*index-*-standby-*")), set[Path]()
+                before, new = standby_indexes(), set[Path]()
                 while len(new) < 3:
                     assert standby.poll() is None
                     time.sleep(0.1)
-                    new = set(Path("standby").rglob("*index-*-standby-*")) - before
+                    new = standby_indexes() - before
             assert sorted(new)[1].read_bytes()[0] == BACKUP_VERSION
             with running(f"from-{last}", "--from-backup=standby", *UNLOCKED) as client:
                 check(client, last)
