@@ -205,6 +205,21 @@ async fn another_clusters_disk_and_another_servers_are_refused_and_left_untouche
     assert_eq!(cluster.log_server().await.read_from(0).await, [entry(0, 100)]);
 }
 
+/// Left in a unit file, it would let any clone of the machine take the server's name.
+#[tokio::test]
+async fn a_move_from_the_servers_own_host_is_refused() {
+    let cluster = Cluster::start().await;
+    let command = |moved_from| {
+        let mut command = cluster.command("log-0", &cluster.data_dir());
+        command.args(["--advertise=localhost:7402", moved_from]);
+        command
+    };
+    let mut refused = Process::start_node(command("--moved-from=localhost")).unwrap();
+    assert!(refused.listening().is_err());
+    assert_fails_saying(command("--moved-from=localhost"), "start it without `--moved-from`");
+    Process::start_node(command("--moved-from=earlier-host")).unwrap().listening().unwrap();
+}
+
 #[tokio::test]
 async fn a_server_whose_files_are_taken_from_under_it_claims_no_copy_and_stops() {
     let faults: [fn(&Path) -> std::io::Result<()>; 5] = [

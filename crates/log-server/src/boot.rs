@@ -33,7 +33,7 @@ use crate::mark::{MarkFile, Noted, StoredMark, is_about};
 use crate::recovery::{Recovered, recover};
 use crate::rejoin::await_clearance;
 use crate::store::Store;
-use crate::twin::{Predecessor, require_no_twin};
+use crate::twin::{Predecessor, require_no_twin, require_true_move};
 
 /// Far more than an owner makes while a disk keeps one of its ledgers, and far fewer than lie between two random starts.
 const MAX_ROLLS_APART: u64 = 1 << 20;
@@ -60,6 +60,7 @@ pub async fn boot(
     settings: &Settings,
     waiting: &(dyn Fn() + Sync),
 ) -> Result<Booted> {
+    require_true_move(settings)?;
     let mut found = FoundManifests::read(env, &*disk).await?;
     let mut manifest = match found.newest.take() {
         Some(manifest) => manifest,

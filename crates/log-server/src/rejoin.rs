@@ -69,7 +69,7 @@ pub fn report_wait(env: &Env, obstacle: String, waiting: &(dyn Fn() + Sync)) {
     waiting();
 }
 
-pub fn if_moved_from(host: &str) -> String {
+fn if_moved_from(host: &str) -> String {
     format!(
         "If that process has stopped, and this is its disk as it then was, start this one with `--moved-from {host}`"
     )

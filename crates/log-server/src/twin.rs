@@ -20,7 +20,7 @@ use anabranch_wire::rpc::{Peer, PeerSettings};
 
 use crate::Settings;
 use crate::journal::{Manifest, Turn};
-use crate::rejoin::{if_moved_from, report_wait};
+use crate::rejoin::report_wait;
 
 const RPC_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -31,6 +31,21 @@ pub enum Predecessor {
     Gone,
     /// It may be running on this other host, or have left a later disk there.
     Elsewhere(String),
+}
+
+/// The operator's word must be spent once the server has started. One that named the server's own host would hold for ever,
+/// and for each clone of its machine too.
+pub fn require_true_move(Settings { address, moved_from, .. }: &Settings) -> Result<()> {
+    match moved_from {
+        Some(host) if host == address.host() && !is_loopback(host) => Err(Error::Invalid(format!(
+            "this log server advertises {host}, so it has not moved from there; start it without `--moved-from`"
+        ))),
+        _ => Ok(()),
+    }
+}
+
+fn is_loopback(host: &str) -> bool {
+    host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
 /// Fails if it answers. Calls `waiting` if it is silent on this host, and waits until it is not.
@@ -50,7 +65,7 @@ pub async fn require_no_twin(
     let question = GetAcknowledged { log: LogId::Controller, ledger: Default::default() };
     let (host, mut has_waited) = (twin.address.host(), false);
     let is_own_disk = manifest.boots.contains(&twin.identity.boot);
-    let is_own_host = host == address.host() || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    let is_own_host = host == address.host() || is_loopback(host);
     let anonymous = loop {
         let anonymous =
             Peer::new(env, twin.address.clone(), settings).expect_boot(twin.identity.boot).clone();
@@ -73,9 +88,8 @@ pub async fn require_no_twin(
         if !std::mem::replace(&mut has_waited, true) {
             let obstacle = format!(
                 "its last address, {}, is silent, so its last process may only be paused or cut off. Stop that, or let the \
-                 address lead here. {}",
-                twin.address,
-                if_moved_from(host)
+                 address lead here",
+                twin.address
             );
             report_wait(env, obstacle, waiting);
         }
