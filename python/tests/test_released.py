@@ -12,9 +12,11 @@ from typing import Any
 
 import pytest
 from cluster import ROOT, TARGET, up
+from conftest import line, wait_until
 
 import anabranch
 
+PROGRAM = TARGET / "debug/anabranch"
 YEAR_2100 = 4_102_444_800
 BACKUP_VERSION = 3
 UNLOCKED = ("--names-never-reused", "--keep-tokens")
@@ -29,15 +31,62 @@ def site(request: pytest.FixtureRequest, tmp_path: Path, monkeypatch: pytest.Mon
 
 
 @contextmanager
+def connected(folder: str, address: str) -> Iterator[anabranch.Client]:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("ANABRANCH_CA", str(next(Path(folder, "certs").rglob("ca.pem"))))
+        patch.setenv("ANABRANCH_TOKEN", Path("cluster/admin.token").read_text().strip())
+        patch.setenv("ANABRANCH_CONNECT", address)
+        yield anabranch.connect(address)
+
+
+@contextmanager
 def running(folder: str, *flags: str) -> Iterator[anabranch.Client]:
     with (
         up("debug", Path(folder), "--secure", "--hosts=2", "--config=small.toml", *flags) as cluster,
-        pytest.MonkeyPatch.context() as patch,
+        connected(folder, cluster.address) as client,
     ):
-        patch.setenv("ANABRANCH_CA", str(next(Path(folder, "certs").rglob("ca.pem"))))
-        patch.setenv("ANABRANCH_TOKEN", Path("cluster/admin.token").read_text().strip())
-        patch.setenv("ANABRANCH_CONNECT", cluster.address)
-        yield anabranch.connect(cluster.address)
+        yield client
+
+
+def command(*words: str) -> str:
+    return subprocess.check_output([PROGRAM, *words], text=True)
+
+
+@contextmanager
+def deployed(folder: str, from_backup: str | None = None) -> Iterator[anabranch.Client]:
+    """Takes the runbook's steps, and kills the nodes at the end. Hosts have their defaults, unlike in `up`."""
+    command("certs", f"{folder}/certs", "127.0.0.1")
+    certs = f"--certs={folder}/certs/127.0.0.1"
+    with ExitStack() as nodes:
+
+        def start(role: str, index: int, *flags: str) -> str:
+            words = [str(PROGRAM), role, "--listen=127.0.0.1:0", "--config=small.toml", certs, *flags]
+            if role in ["registry", "file-store", "log-server"]:
+                words.append(f"--data-dir={folder}/{role}-{index}")
+            if role in ["log-server", "controller", "host"]:
+                words += [f"--name={role}-{index}", f"--machine=machine-{index}", registry]
+            node = nodes.enter_context(subprocess.Popen(words, stdout=subprocess.PIPE, text=True))
+            nodes.callback(node.kill)
+            return line(node).removeprefix("listening on ")
+
+        registry = f"--registry={start('registry', 0)}"
+        storage = f"--long-term=file-store://{start('file-store', 0)}"
+        if not from_backup:
+            command("upgrade", registry, certs)
+        for index in range(3):
+            start("log-server", index)
+        start("controller", 0)
+        hosts = ",".join(start("host", index, storage) for index in range(2))
+        if from_backup:
+            command("restore", from_backup, registry, storage, certs, *UNLOCKED)
+        # The folder is a copy.
+        command("node", "claim-storage", registry, certs)
+        with connected(folder, hosts) as client:
+            yield client
+
+
+def containers_of(stream: str) -> set[int]:
+    return {it["container"] for it in json.loads(command("stream", "describe", stream, "--json"))["active"]}
 
 
 def told(what: str) -> Any:
@@ -90,7 +139,7 @@ def go_on(client: anabranch.Client, last: int) -> None:
 def back_up(location: str) -> set[int]:
     """Gives the versions of the indexes that it adds."""
     before = set(Path(location).rglob("*index-*"))
-    subprocess.run([TARGET / "debug/anabranch", "backup", f"--to={location}"], check=True)
+    command("backup", f"--to={location}")
     return {file.read_bytes()[0] for file in set(Path(location).rglob("*index-*")) - before}
 
 
@@ -108,6 +157,29 @@ def test_a_killed_cluster_is_whole_and_its_backups_go_on_at_the_same_locations()
     for location, last in [("backup", 110), ("standby", 120)]:
         with running(f"from-{location}", f"--from-backup={location}", *UNLOCKED) as client:
             check(client, last)
+
+
+def test_a_killed_cluster_is_whole_while_its_segments_move_to_the_containers_that_hosts_gain() -> None:
+    with deployed("cluster") as client:
+        check(client, 100)
+        go_on(client, 110)
+        # The release had containers 0 and 1.
+        wait_until(lambda: all(max(containers_of(it)) > 1 for it in ["payments", "balances", "table"]))
+        go_on(client, 120)
+    with deployed("cluster") as client:
+        client.commit(told("transaction"), participants=1)
+        assert [it.data for it in client.reader("pending", until="tail")] == [b"undecided"]
+        go_on(client, 130)
+        back_up("backup")
+    with deployed("restored", from_backup="backup") as client:
+        check(client, 130)
+
+
+@pytest.mark.parametrize("location", ["backup", "standby"])
+def test_the_releases_backups_are_restored_to_hosts_with_their_defaults(location: str) -> None:
+    with deployed("restored", from_backup=location) as client:
+        check(client, 100)
+        go_on(client, 110)
 
 
 @pytest.mark.parametrize("location", ["backup", "standby"])
@@ -147,13 +219,13 @@ def standby_indexes() -> set[Path]:
 def test_a_standby_goes_on_at_the_releases_location_through_restarts_and_each_stage_is_restored() -> None:
     with socket.create_server(("127.0.0.1", 0)) as probe:
         listen = f"--listen=127.0.0.2:{probe.getsockname()[1]}"
-    command = [str(TARGET / "debug/anabranch"), "backup", "--follow", "--to=standby"]
+    follow = [str(PROGRAM), "backup", "--follow", "--to=standby"]
     with ExitStack() as stack:
         standby = None
         for last in [110, 120, 130]:
             with running("cluster", listen) as client:
                 if standby is None:
-                    standby = stack.enter_context(subprocess.Popen(command))
+                    standby = stack.enter_context(subprocess.Popen(follow))
                     stack.callback(standby.kill)
                 go_on(client, last)
                 # The first may have been under way already.

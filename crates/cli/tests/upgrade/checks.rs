@@ -24,6 +24,9 @@ pub struct Expected {
     /// What its clients pose as, if not this build.
     #[serde(skip)]
     pub build: Option<Build>,
+    /// Whether the cluster has gained containers, to which scales move segments.
+    #[serde(skip)]
+    pub may_have_moved: bool,
     cluster: ClusterId,
     /// By stream.
     events: BTreeMap<String, Events>,
@@ -108,7 +111,11 @@ impl Expected {
         }
         for before in &self.descriptions {
             let stream = admin.stream(before["summary"]["name"].as_str().unwrap()).await.unwrap();
-            assert_kept(&lasting_part(before.clone()), &json!(stream.describe().await.unwrap()));
+            let (before, mut now) = (lasting_part(before.clone()), json!(stream.describe().await.unwrap()));
+            if self.may_have_moved {
+                leave_out_later_scales(&before, &mut now);
+            }
+            assert_kept(&before, &now);
         }
         self.check_saved_positions(&shop).await;
         for (txn, outcome) in &self.outcomes {
@@ -122,6 +129,20 @@ impl Expected {
         assert_eq!(charged.unwrap_or(0), self.open.len() as u64);
         assert!(matches!(self.connect(hosts, "revoked").await, Err(Error::Denied(_))));
         assert!(matches!(shop.stream("private").await, Err(Error::Denied(_))));
+    }
+
+    /// Whether a stream that no test scales has a segment in a container that the release did not have.
+    pub async fn has_moved(&self, hosts: &[Address]) -> bool {
+        let admin = self.connect(hosts, "admin").await.unwrap();
+        for before in &self.descriptions {
+            let stream = admin.stream(before["summary"]["name"].as_str().unwrap()).await.unwrap();
+            let now = json!(stream.describe().await.unwrap());
+            let is_new = |it: &Value| it["segment"]["container"].as_u64() >= before["containers"].as_u64();
+            if now["segments"].as_array().unwrap().iter().any(is_new) {
+                return true;
+            }
+        }
+        false
     }
 
     async fn check_saved_positions(&self, shop: &Client) {
@@ -181,7 +202,8 @@ impl Expected {
     async fn scale_and_write(&mut self, admin: &Client) {
         for name in Vec::from_iter(self.groups.iter().map(|group| group.source.clone())) {
             let stream = admin.stream(&name).await.unwrap();
-            assert_eq!(stream.scale(ScalePlan::To(4)).await.unwrap().epoch, Epoch(3));
+            let epoch = stream.scale(ScalePlan::To(4)).await.unwrap().epoch;
+            assert!(epoch == Epoch(3) || self.may_have_moved && epoch > Epoch(3), "{epoch:?}");
             self.descriptions.retain(|it| it["summary"]["name"] != name);
             let mut writer = stream.writer();
             for key in self.events[&name].clone().into_keys() {
@@ -251,6 +273,17 @@ fn lasting_part(mut description: Value) -> Value {
         }
     }
     description
+}
+
+/// Takes back what moves have changed, so that the release's own epochs and segments are still compared.
+fn leave_out_later_scales(before: &Value, now: &mut Value) {
+    let last_epoch = before["summary"]["epoch"].clone();
+    let is_later = |epoch: &Value| epoch.as_u64() > last_epoch.as_u64();
+    now["epochs"].as_array_mut().unwrap().truncate(before["epochs"].as_array().unwrap().len());
+    (now["containers"], now["summary"]["epoch"]) = (before["containers"].clone(), last_epoch.clone());
+    let segments = now["segments"].as_array_mut().unwrap();
+    segments.retain(|it| !is_later(&it["created"]));
+    segments.iter_mut().filter(|it| is_later(&it["sealed"])).for_each(|it| it["sealed"] = Value::Null);
 }
 
 /// All that the release said is still said. Today's answer may have more fields.

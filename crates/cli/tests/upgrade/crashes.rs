@@ -1,11 +1,12 @@
 //! A crash at any step of an upgrade loses nothing.
 
+use std::iter::repeat;
+
 use anabranch_model::formats::REGISTRY;
 use anabranch_processes::{Role, wait_for};
 use anabranch_registry::Registry;
 use anabranch_registry::records::LogRecord;
 
-use crate::upgrade::checks::Expected;
 use crate::upgrade::fixture::{Deployment, NODES};
 
 /// It first names the keepers, under a key that the release never reads. So it has no step between "not begun" and "done".
@@ -33,8 +34,10 @@ fn the_command_takes_effect_by_one_write_which_the_release_cannot_read() {
 fn nothing_is_lost_when_everything_is_killed_after_each_step_of_the_first_start() {
     let steps: [fn(&LogRecord) -> u64; 3] =
         [|log| log.owner.epoch.0, |log| log.ledgers.last().unwrap().number.0, |log| log.checkpoint.0];
-    for step in steps {
-        let mut deployment = Deployment::new();
+    for (step, mut deployment) in steps.into_iter().flat_map(|it| repeat(it).zip(Deployment::both("cluster")))
+    {
+        let released = Vec::from_iter(deployment.rows().into_iter().map(|(key, _)| key));
+        let is_released = |log: &str| released.contains(&format!("logs/{log}"));
         deployment.restart_stores();
         deployment.upgrade().unwrap();
         deployment.restart_stores();
@@ -46,7 +49,9 @@ fn nothing_is_lost_when_everything_is_killed_after_each_step_of_the_first_start(
                 let logs =
                     deployment.runtime.block_on(registry.list_patiently::<LogRecord>()).unwrap().entries;
                 Vec::from_iter(
-                    logs.iter().filter(|(key, _)| key.starts_with(name)).map(|(_, it)| step(&it.value)),
+                    logs.iter()
+                        .filter(|(key, _)| key.starts_with(name) && is_released(key))
+                        .map(|(_, it)| step(&it.value)),
                 )
             };
             let before = progress(&deployment);
@@ -54,7 +59,7 @@ fn nothing_is_lost_when_everything_is_killed_after_each_step_of_the_first_start(
             wait_for("the step", || Ok((progress(&deployment) != before).then_some(()))).unwrap();
             deployment.restart_stores();
         }
-        let (hosts, mut expected) = (deployment.start_nodes(), Expected::load(deployment.folder()));
+        let (hosts, mut expected) = (deployment.start_nodes(), deployment.expected());
         deployment.runtime.block_on(expected.check_and_go_on(&hosts));
         deployment.restart_stores();
         let hosts = deployment.start_nodes();

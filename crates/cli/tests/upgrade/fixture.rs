@@ -1,5 +1,6 @@
 //! A copy of the released cluster's files, and today's nodes on them.
 
+use std::convert::identity;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -7,12 +8,14 @@ use std::sync::Arc;
 
 use anabranch_model::Address;
 use anabranch_platform::Env;
-use anabranch_processes::{Etcd, Launcher, Node, Port, Role};
+use anabranch_processes::{Etcd, Launcher, Node, ONE_CONTAINER, Port, Role};
 use anabranch_registry::{Backend, Location, Versioned};
 use anabranch_tls::{Authority, NodeCerts};
 use bytes::Bytes;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
+
+use crate::upgrade::checks::Expected;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_anabranch");
 /// At least what the release was given.
@@ -49,8 +52,6 @@ impl Deployment {
         let certs = Authority::open(&folder.path().join("certs")).unwrap().issue(&["localhost"]).unwrap();
         let mut flags = Role::ALL.map(|role| (role, vec![format!("--certs={}", certs.display())]));
         flags[Role::LogServer as usize].1.push(format!("--budget={BUDGET}"));
-        // With more than the release had, segments would move, and no description could be compared with its own.
-        flags[Role::Host as usize].1.push(anabranch_processes::ONE_CONTAINER.into());
         let launcher = Launcher {
             binary: BINARY.into(),
             folder: folder.path().into(),
@@ -65,6 +66,28 @@ impl Deployment {
             Self { nodes: Vec::new(), launcher, runtime, certs, etcd: None, ports: Vec::new(), folder };
         this.restart_stores();
         this
+    }
+
+    /// The hosts keep the release's one container each. By default they gain a second, and segments move there.
+    pub fn with_one_container(mut self) -> Self {
+        self.launcher.flags.entry(Role::Host).or_default().push(ONE_CONTAINER.into());
+        self
+    }
+
+    /// One of each kind, made as it is needed.
+    pub fn both(fixture: &str) -> impl Iterator<Item = Self> {
+        [Self::with_one_container, identity].into_iter().map(|choose| choose(Self::of(fixture)))
+    }
+
+    /// Of all the hosts together.
+    pub fn containers(&self) -> usize {
+        if self.launcher.flags[&Role::Host].iter().any(|it| it == ONE_CONTAINER) { 2 } else { 4 }
+    }
+
+    pub fn expected(&self) -> Expected {
+        let mut expected = Expected::load(self.folder());
+        expected.may_have_moved = self.containers() > 2;
+        expected
     }
 
     /// The release stores the same keys and values in etcd as in the embedded registry.

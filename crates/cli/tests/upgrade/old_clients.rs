@@ -10,7 +10,6 @@ use anabranch_wire::calls::releases::GetReleases;
 use anabranch_wire::protocol::Protocol;
 use anabranch_wire::rpc::{Peer, PeerSettings};
 
-use crate::upgrade::checks::Expected;
 use crate::upgrade::fixture::Deployment;
 
 const SETTINGS: PeerSettings = PeerSettings { cluster: None, rpc_timeout: Duration::from_secs(30) };
@@ -21,9 +20,12 @@ fn release_0_3() -> Build {
 
 #[test]
 fn a_client_of_the_last_release_does_all_its_work_in_its_own_protocol() {
-    let mut deployment = Deployment::new();
+    Deployment::both("cluster").for_each(work_as_the_last_release);
+}
+
+fn work_as_the_last_release(mut deployment: Deployment) {
     deployment.upgrade().unwrap();
-    let (hosts, mut expected) = (deployment.start_nodes(), Expected::load(deployment.folder()));
+    let (hosts, mut expected) = (deployment.start_nodes(), deployment.expected());
     expected.build = Some(release_0_3());
     deployment.runtime.block_on(async {
         expected.check_and_go_on(&hosts).await;

@@ -9,7 +9,7 @@ use anabranch_wire::calls::orders::{ContainerReport, Phase};
 use crate::upgrade::checks::Expected;
 use crate::upgrade::fixture::Deployment;
 
-/// Waits until both containers serve, and `amount` comes to `total` over them.
+/// Waits until all containers serve, and `amount` comes to `total` over them.
 fn await_total(
     deployment: &Deployment,
     admin: &Client,
@@ -21,7 +21,7 @@ fn await_total(
         let hosts = deployment.runtime.block_on(admin.status())?.hosts;
         let serving = hosts.iter().flat_map(|host| &host.containers).filter(|it| it.phase == Phase::Serving);
         let amounts = Vec::from_iter(serving.map(amount));
-        Ok((amounts.len() == 2 && amounts.iter().sum::<u64>() == total).then_some(()))
+        Ok((amounts.len() == deployment.containers() && amounts.iter().sum::<u64>() == total).then_some(()))
     };
     wait_for(what, is_reached).unwrap();
 }
@@ -37,9 +37,12 @@ fn check_once_tiered(mut deployment: Deployment, admin: Client, expected: &Expec
 
 #[test]
 fn an_index_that_the_release_paged_out_to_its_log_is_read_and_tiered() {
-    let mut deployment = Deployment::of("paged-log");
+    Deployment::both("paged-log").for_each(read_and_tier);
+}
+
+fn read_and_tier(mut deployment: Deployment) {
     deployment.upgrade().unwrap();
-    let (hosts, expected) = (deployment.start_nodes(), Expected::load(deployment.folder()));
+    let (hosts, expected) = (deployment.start_nodes(), deployment.expected());
     deployment.runtime.block_on(expected.check(&hosts));
     deployment.run(&["node", "claim-storage"]).unwrap();
     let admin = deployment.runtime.block_on(expected.connect(&hosts, "admin")).unwrap();
@@ -49,9 +52,12 @@ fn an_index_that_the_release_paged_out_to_its_log_is_read_and_tiered() {
 /// Nothing is tiered before the claim, so each takeover until then finds the pages in the log.
 #[test]
 fn an_index_that_the_release_paged_out_outlasts_merges_takeovers_and_kills_of_everything() {
-    let mut deployment = Deployment::of("paged-log");
+    Deployment::both("paged-log").for_each(merge_take_over_and_kill);
+}
+
+fn merge_take_over_and_kill(mut deployment: Deployment) {
     deployment.upgrade().unwrap();
-    let (hosts, mut expected) = (deployment.start_nodes(), Expected::load(deployment.folder()));
+    let (hosts, mut expected) = (deployment.start_nodes(), deployment.expected());
     deployment.runtime.block_on(expected.commit_to_every_key(&hosts, "shop-crowded", "before a takeover"));
     deployment.nodes.retain(|node| node.role != Role::Host);
     let hosts = deployment.start(Role::Host, 2);
@@ -73,9 +79,12 @@ fn an_index_that_the_release_paged_out_outlasts_merges_takeovers_and_kills_of_ev
 
 #[test]
 fn the_releases_objects_are_held_until_a_claim_and_then_only_its_garbage_goes() {
-    let mut deployment = Deployment::new();
+    Deployment::both("cluster").for_each(hold_and_claim);
+}
+
+fn hold_and_claim(mut deployment: Deployment) {
     deployment.upgrade().unwrap();
-    let (hosts, mut expected) = (deployment.start_nodes(), Expected::load(deployment.folder()));
+    let (hosts, mut expected) = (deployment.start_nodes(), deployment.expected());
     deployment.runtime.block_on(expected.check_and_go_on(&hosts));
     let admin = deployment.runtime.block_on(expected.connect(&hosts, "admin")).unwrap();
     let deleted = deployment.runtime.block_on(expected.delete_stream(&admin, "shop-filler"));
