@@ -41,7 +41,7 @@ demo:
 # The quick checks: formatting, clippy, unit tests, formats, the mutants' fit, the tests that documents cite, and a few seeds.
 check: lint
 	@scripts/require nextest
-	cargo nextest run --workspace --locked --lib --bin anabranch-mutants --test guarantees --test sim \
+	cargo nextest run --workspace --locked --lib --bin anabranch-mutants --test documents --test sim \
 		-E 'not binary(sim) or test(one_seed_twice)'
 
 # Every check. The targets from here to `test-audit` are its stages, with `tools`, `lint` and `lint-python`.

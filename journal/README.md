@@ -1,12 +1,14 @@
 # The journal
 
 Why Anabranch is as it is: each problem, the options, and the guesses that were wrong. The entries are in reading order,
-and take the words of [the architecture](../docs/architecture.md) as known.
+and take the words of [the architecture](../docs/internals/architecture.md) as known.
 
 ## Start here
 
 - [unfinished](unfinished/README.md): work that is kept as patches, and what each lacks.
 - [job-and-target](job-and-target.md): the pipeline that it is built for, and how its goals rank.
+- [manual](manual.md): how the documents are laid out, and where each old page went.
+- [finer-rules](finer-rules.md): the thresholds and special cases that the manual leaves to the code.
 
 ## The log
 
@@ -85,6 +87,7 @@ and take the words of [the architecture](../docs/architecture.md) as known.
 - [benchmark](benchmark.md): the load, and a checker that is exact.
 - [baseline](baseline.md): the first runs of the whole pipeline, before anything was tuned.
 - [past-performance](past-performance.md) and [past-scale](past-scale.md): earlier runs on one machine and on many, with their commits.
+- [figures-of-0.2.0](figures-of-0.2.0.md): that release's runs on one machine, against its targets.
 - [floor](floor.md): the program with no logic that the score is measured against.
 - [kafka-comparison](kafka-comparison.md): running Kafka fairly, and the search for its settings.
 - [relay-or-direct](relay-or-direct.md): when a client goes through its home host, and when to the owner.

@@ -94,7 +94,7 @@ A storm's events are those in its final read. A scenario's are those that its lo
 That is 169 runs (13 of them storms), 1,456 faults (877 with security) and 67,722,957 events. 9 failed, two of them by faults of new scenarios. No run that was judged lost, repeated or reordered an event. A scenario that stalled had no final read, so it was judged only for progress.
 Where the stages did not catch up, `StagesExactlyOnce` reported their lanes too. Every one of those lanes was right as far as it went.
 
-Seed 7051 passed its 104 faults once, in 20 minutes. By then its snapshots took about a fifth of the budget, and were still growing. [Progress is promised](../docs/guarantees.md#not-promised) only up to a quarter, so a much longer storm would probably stall.
+Seed 7051 passed its 104 faults once, in 20 minutes. By then its snapshots took about a fifth of the budget, and were still growing. [Progress is promised](../docs/reference/promises.md#not-promised) only up to a quarter, so a much longer storm would probably stall.
 Bug 136 was a race that showed in one run of ten, so the pass with its fix proves little. Its test in the simulator does more.
 
 ## From 8387e64 to b54fe3d

@@ -1,6 +1,6 @@
 # Backups
 
-A user who had only long-term storage left could read none of 13,373 events, and no backup of a running cluster restored. This is the design that mends that. [docs/backups.md](../docs/backups.md) is the manual.
+A user who had only long-term storage left could read none of 13,373 events, and no backup of a running cluster restored. This is the design that mends that. [docs/backups.md](../docs/operate/backups.md) is the manual.
 
 ## The choice
 

@@ -1,7 +1,7 @@
 # The benchmark, and how its checker works
 
 The benchmark is the judge of every other claim, so it has to be exact, independent of the store, and never the cause of what
-it measures. [docs/benchmark.md](../docs/benchmark.md) says how to use it.
+it measures. [docs/benchmark.md](../testing/bench/README.md) says how to use it.
 
 ## The checker
 

@@ -289,7 +289,7 @@ None of them showed a lost, repeated or reordered event. `anabranch-sim SCENARIO
   When its time is up, and only if the snapshots that the registry lists are over a quarter of the budget, it now raises the budgets as the guarantees advise, and requires progress after that.
   With that change alone, both seeds pass at de37c48. Seed 30352 of `pipeline`, above, has the same figures, but was not run again.
 - **The scenario left no room for a named writer to count twice**, in `redelivery` 5003107. Three clients had two each, of eight. One with marks in more than eight segments counts as two, and a secure cluster
-  gives a client no more once it holds as many as are free. The refusal was as [documented](../docs/security.md#what-a-container-holds). Secure runs now have nine, which is the same margin as the others have.
+  gives a client no more once it holds as many as are free. The refusal was as [documented](../docs/reference/limits.md#what-a-container-holds). Secure runs now have nine, which is the same margin as the others have.
 - **The audit could not see detours.** It looked for `shadow_detoured` in the nodes' metrics, but that is counted by clients. Hosts now count `detour_pulled`, and the audit looks for that. One run of nine minutes counted 282, with no change to the load.
 - **The audit once found two datagrams in a secure cluster**, on an overloaded machine. Its tap counted whatever the socket had taken in before the filter for UDP was attached, which is the likely cause. It now checks each packet itself.
   `a_tcp_packet_that_came_before_the_filter_is_not_taken_for_a_datagram`.
@@ -328,7 +328,7 @@ That client asked the wrong host for good. `redelivery` seed 385 found it, at 8c
 
 ## Still open
 
-The README's [known issues](../docs/known-issues.md) list the bugs that are open now. These failures have no known cause, or were open at 52adcb5.
+The README's [known issues](../docs/reference/known-issues.md) list the bugs that are open now. These failures have no known cause, or were open at 52adcb5.
 
 | where | what happens |
 | --- | --- |

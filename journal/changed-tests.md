@@ -258,7 +258,7 @@ These were changed after their first runs, and before they were committed. [The 
 A later independent check read the scenarios, their commit's changes to the harness, and the output of both forms. The first forms were never committed, so it had no diff of those. **It found each change sound.**
 
 - `s3` moves no clock, so libfaketime was no fault there, and every node of Anabranch still has it. The scenario says nothing of storage that stays slower than the load.
-- The first `lowered-budget` asked for what [the guarantees](../docs/guarantees.md#not-promised) rule out, and the servers' error said so. An event of 8 MB is still over a quarter of 24 MB.
+- The first `lowered-budget` asked for what [the guarantees](../docs/reference/promises.md#not-promised) rule out, and the servers' error said so. An event of 8 MB is still over a quarter of 24 MB.
   `WithinBudget` judges this scenario by the first budget throughout, so it does not show that a server comes down to the new one.
 - `small-appends` is stricter: its second form failed with bug 113, and passed with the fix. `large-event` has five times the cap on storage, and more load to fill it. Neither form has failed, so a pass proves little about bug 117.
 - Older scenarios and storms have the same budgets, disks, clocks and limits as before that commit. The count of the stages' unfinished lanes, which came just before it, excuses none of them.

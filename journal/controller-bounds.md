@@ -2,7 +2,7 @@
 
 An independent check stopped a cluster for good with a token that had no grants. It handed in 49 receipts of 10 MB. The controller counted a receipt in *pieces*, and a
 piece could carry 400 bytes of names, so its state outgrew what the log servers could store, and not even an abort could be logged. The same check made the leader change
-every 4 s with valid autoscaling settings on eight idle streams. [security.md](../docs/security.md#what-the-controller-holds) has the limits that came of this.
+every 4 s with valid autoscaling settings on eight idle streams. [security.md](../docs/reference/limits.md#what-the-controller-holds) has the limits that came of this.
 
 ## Bytes
 

@@ -46,7 +46,7 @@ target/release/anabranch-bench run workloads/pipeline.toml --report report.json
 jq -c '{pass, violations, misses, score, ack_p99_ms, commit_p99_ms, stall_s, log_bytes_per_byte}' report.json
 ```
 
-Every run verified all of its 2,400,843 events. The score is events for each CPU second of the servers, and [benchmark.md](../docs/benchmark.md) defines the rest.
+Every run verified all of its 2,400,843 events. The score is events for each CPU second of the servers, and [benchmark.md](../testing/bench/README.md) defines the rest.
 
 | run | commit | `pass` | `violations` | `misses` | `score` | `ack_p99_ms` | `commit_p99_ms` | `stall_s` | `log_bytes_per_byte` |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -39,7 +39,7 @@ relaying, a restart that forgets the drain, and two drains that are checked at t
 
 To write the runbook we restored a snapshot that was three host restarts and 100 events old. We expected recovery to wait, or
 the events to vanish. Instead every log was taken over, `node wait` called the cluster whole, one long-term object was deleted,
-and reading the stream hung. Nothing detected this then. Log servers [now do](../docs/runbook.md#a-stale-registry).
+and reading the stream hung. Nothing detected this then. Log servers [now do](../docs/operate/registry.md#a-stale-registry).
 A snapshot taken with every node stopped restored exactly.
 
 ## Left undone

@@ -1,6 +1,6 @@
 # Eighty machines
 
-At d485da2, Fenwick's evening ran at full size, kept every promise, and missed its limits by far. This is the diagnosis, and then [the cures](#the-cures), which brought it [to the edge of them](../docs/scale.md).
+At d485da2, Fenwick's evening ran at full size, kept every promise, and missed its limits by far. This is the diagnosis, and then [the cures](#the-cures), which brought it [to the edge of them](../docs/reference/scale.md).
 The first runs' reports are in `docs/reports/scale` as of 528da1a.
 
 ## What binds

@@ -4,7 +4,7 @@
 
 A secure cluster had no [datagrams](datagrams.md), so every small write was relayed over TLS. On `pipeline.toml` it scored 14,600 to 17,700 against 22,400 to 26,500, and on ten hosts 6,300 against 10,800.
 A host of Fenwick's gets about 4,000 packets a second from 40,000 different clients, and a client sends to one host about once in 11 seconds. So whatever is paid for each pair of client and host is paid 3.2 million times.
-[security.md](../docs/security.md#encrypted-datagrams) describes the protocol. This entry says why it is that one.
+[security.md](../docs/internals/encryption.md#encrypted-datagrams) describes the protocol. This entry says why it is that one.
 
 | option | |
 | --- | --- |

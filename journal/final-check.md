@@ -1,6 +1,6 @@
 # The final check of release 0.2.0
 
-This is the second independent check of [the promises](../docs/promises.md) with [the audit](../testing/audit/README.md). [The first](independent-check.md) was starved of CPU, and left out most scenarios.
+This is the second independent check of [the promises](../docs/reference/promises.md) with [the audit](../testing/audit/README.md). [The first](independent-check.md) was starved of CPU, and left out most scenarios.
 The checker wrote none of the servers or clients, apart from the fix of bug 340.
 
 **It made 190 runs with 3,413 faults. None found an event lost, repeated or reordered, or a wrong answer.**
@@ -43,7 +43,7 @@ In the old logs, that stage's workers timed out 13 times during the stall, and n
 ## Each promise
 
 *Held* means that runs put it to the test and did not break it. *Not checked* means by these runs, and most such rows have tests of their own.
-A row counts as broken if [an open bug](../docs/known-issues.md) breaks it, even though no run met that bug.
+A row counts as broken if [an open bug](../docs/reference/known-issues.md) breaks it, even though no run met that bug.
 
 | rows | outcome |
 | --- | --- |
@@ -62,7 +62,7 @@ A row counts as broken if [an open bug](../docs/known-issues.md) breaks it, even
 | T25 | Held with `txn commit --writes`. Without that it is not met, by design |
 | W17, T13, P4, P11, P23, P24, B8 | **Not met in their literal forms,** as their rows say. What holds today was not checked |
 | P3 | Held, but **bug 127 breaks it** |
-| P14 to P16, P18, P25, Z3 | Not checked. **Bugs 67 and 236 break some of them,** and [the loss of a zone](../docs/performance.md#faults) has stalled writers for longer |
+| P14 to P16, P18, P25, Z3 | Not checked. **Bugs 67 and 236 break some of them,** and [the loss of a zone](../docs/reference/performance.md#figures) has stalled writers for longer |
 | S12, S16, S20, S22, W16, W20, W22, T23, K9, C7, C10, E11, L5, P10, X2, X10, X15, X18, X20, X21, X23, O5, O9 to O11, O14, Z4, B1, B10 | Held in the part that the audit has a rule for |
 | F8, S18, S19, S21, S23, S24, W10, T12, T17, T27, T30, K3, K5 to K8, K10, K12, C3, C5, C11 to C14, L6 | Not checked |
 | P9, P13, P17, P19 to P22, P26, X11 to X13, X17, X19, X22, X24 to X27, O15 to O20, Z5, U1, B5 to B7, B9, B11, B12 | Not checked |

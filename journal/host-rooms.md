@@ -23,7 +23,7 @@ The first plan had the objects' layout in the guard. That would have put `Stream
 
 ## Inside the host
 
-[The architecture](../docs/architecture.md#inside-a-host) has the result. These were the choices.
+[The architecture](../docs/internals/architecture.md#inside-a-host) has the result. These were the choices.
 
 **Node and shard need each other,** since the node passes assignments down, and the shard needs the node's storage, routes and probes. The node defines both sides
 of that: a trait of four messages for the shard, and a handle whose fields are private. So the node imports no shard, and a second shard needs no new kind of call.

@@ -1,6 +1,6 @@
 # Keyed state
 
-The manual is [docs/state.md](../docs/state.md). The rules are in [client/state](../crates/client/src/state/mod.rs), and their model in [specs](../specs/src/state.rs).
+The manual is [docs/state.md](../docs/guides/state.md). The rules are in [client/state](../crates/client/src/state/mod.rs), and their model in [specs](../specs/src/state.rs).
 
 ## The problem
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The store had been tuned with three hosts. No separate machines could be had, so 80 hosts ran as processes on one overloaded machine, and
-in the simulator. The [reports](../docs/reports/scale) `fenwick-light`, `eighty-hosts`, `many-commits` and `crowd` are of the runs that finished. This has those that broke down, and what was changed.
+in the simulator. The [reports](reports/scale) `fenwick-light`, `eighty-hosts`, `many-commits` and `crowd` are of the runs that finished. This has those that broke down, and what was changed.
 
 ## Three runs that broke down
 

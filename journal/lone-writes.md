@@ -77,7 +77,7 @@ These are clients' µs for each terminal event, from three runs in turn with 9ec
 
 ## Interfaces
 
-[performance.md](../docs/performance.md#interfaces) has the table. HTTP reads were furthest from Rust. The host made a page, the caller parsed it, and neither worked meanwhile. A host now drafts the next page while the caller parses the last. It also looks for escapes 32 bytes at a time, and no longer pads ids a digit at a time.
+[performance.md](../docs/reference/performance.md#figures) has the table. HTTP reads were furthest from Rust. The host made a page, the caller parsed it, and neither worked meanwhile. A host now drafts the next page while the caller parses the last. It also looks for escapes 32 bytes at a time, and no longer pads ids a digit at a time.
 
 | µs for each event, median of three | wall clock | Python's own CPU | the host's CPU |
 | --- | --- | --- | --- |

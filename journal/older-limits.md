@@ -36,7 +36,7 @@ An independent review went through every open failure, limit and caveat in the d
 | limit | why it does no such harm |
 | --- | --- |
 | An anonymous writer stops with "unknown" once its mark has expired | That answer is true, and nothing is stored twice |
-| An HTTP request without an id can take effect late | The store cannot tell a caller's retry from a new request unless the caller says so. [The API has ids for it](../docs/http.md#requests-that-arrive-late) |
+| An HTTP request without an id can take effect late | The store cannot tell a caller's retry from a new request unless the caller says so. [The API has ids for it](../docs/guides/http.md#requests-that-arrive-late) |
 | `rotate-key` was in no test of late calls | `rotated_key_voids_undecided_receipts_once_and_outlives_the_leader` sends the same request again to the next leader |
 | Nothing scrubs a log server's disk, and damage to the last batch looks like a torn write | Every entry is checked when it is read, and another copy is used. A server that has restarted cannot prove that an entry is absent until all members have answered ([bug 1](bugs/01-believed-after-a-wait.md)). Loss takes damage to a majority of one entry's copies before it is tiered |
 | Merges that must read a tiered piece wait while long-term storage is down | The promises allow commits to be delayed while storage lags, and they resume unaided |

@@ -1,6 +1,6 @@
 # Past runs on one machine
 
-These are kept as they were recorded, so "newest" and "today" mean the time of each run. [performance.md](../docs/performance.md) has the current figures.
+These are kept as they were recorded, so "newest" and "today" mean the time of each run. [performance.md](../docs/reference/performance.md) has the current figures.
 
 Every figure, unless stated, is from an otherwise idle virtual machine with 32 cores, 125 GB of memory and one virtual disk, which
 ran all the servers and the clients. Its physical host has other tenants, and the runs were made on several such machines, so compare only within a table.
@@ -22,7 +22,7 @@ These are at 7c608e1 unless stated.
 | commit p99 to 300 segments of 25 ms, already flushed | held: 13.4, 15.6 and 15.8 |
 | the limits hold with commits every 100 ms | held, in three runs of 30 s |
 | the gain over the baseline | 1.6 times |
-| `fenwick.toml` passes on 80 machines | **missed**, narrowly: every event is verified, and each limit was met in some run, but never all in one. See [scale.md](../docs/scale.md) |
+| `fenwick.toml` passes on 80 machines | **missed**, narrowly: every event is verified, and each limit was met in some run, but never all in one. See [scale.md](../docs/reference/scale.md) |
 | the same at load factor 4 | **missed**: the client machines' network is full at 2 |
 | the score at 80 hosts is 80% of that at 5 | held: 82%, at f05aa80. That run on 80 missed the acknowledgement limit; an earlier one with the same score met it |
 | Python writes as fast as Kafka's client | **missed** by 9% where Kafka does not sync, at 298bb05 |
@@ -136,7 +136,7 @@ $B run workloads/pipeline.toml --store kafka-no-fsync
 $B floor short.toml
 ```
 
-In the order in which they ran, at 7c608e1. Kafka is 4.4.0, without fsync, with [tuned settings](../docs/comparisons.md#settings).
+In the order in which they ran, at 7c608e1. Kafka is 4.4.0, without fsync, with [tuned settings](../testing/bench/README.md#settings).
 
 | store | score | ack p50 | ack p99 | ack p99.9 | read p99 | commit p99 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -193,9 +193,9 @@ In turn, at 7c608e1. Each store is at its edge, and loads between these and the 
 
 At 2, hosts use about 0.6 cores each, and the beat takes half of the 20 ms. The third run was not profiled, so why it missed is not known.
 
-![Acknowledgement p99 against load](../docs/latency.svg)
+![Acknowledgement p99 against load](reports/latency.svg)
 
-The plot is of these two tables' runs, from `scripts/plot-latency < docs/latency.csv > docs/latency.svg`.
+The plot is of these two tables' runs, from `scripts/plot-latency < journal/reports/latency.csv > journal/reports/latency.svg`.
 With fsync, Kafka passed at no load that was tried, at 623cbd2. At 0.025 its p99 was 91, and its score 127.
 
 ## Plain writes
@@ -238,10 +238,10 @@ The first is `instant.toml` at 7b20fa57. The others are at cfb51e98, built witho
 | 100 ms, `pipeline.toml` for 20 s | 40,000 | 337 | 31.5 | 16.8 | 12,201 | 12.9 |
 | 10 s, `pipeline.toml` | 40,000 | 28,135 | 13.6 | 15.4 | 19,865 | 3.8 |
 
-![End-to-end p99 against the score, at 20,000 events a second](../docs/commit-intervals.svg)
+![End-to-end p99 against the score, at 20,000 events a second](reports/commit-intervals.svg)
 
 The targets at 10 ms are 50, 10 and 5 ms. [The journal](short-commit-stalls.md#the-trace) says where the time goes.
-The plot is from `scripts/plot-latency score "end-to-end p99" 50 < docs/commit-intervals.csv > docs/commit-intervals.svg`.
+The plot is from `scripts/plot-latency score "end-to-end p99" 50 < journal/reports/commit-intervals.csv > journal/reports/commit-intervals.svg`.
 
 These are single runs of `instant.toml` at 7b20fa57, cut to 13 s. Kafka had no TLS and no scale, and [its settings](short-commit-stalls.md#kafka) were not tuned for this job.
 
@@ -251,7 +251,7 @@ These are single runs of `instant.toml` at 7b20fa57, cut to 13 s. Kafka had no T
 | beside 3,000 mostly idle segments (`audit = [0.001, 3000]`) | **55** | **13.0** | 4.7 |
 | beside a fourth stage that commits every 2 s | | **13.7** | 4.8 |
 | beside a reader that catches up (`catchup = [[9, 1, 4]]`) | **79** | **19.6** | 4.9 |
-| with `tail_readers = 12`, and without [their budget](../docs/architecture.md#short-transactions) | **161** | **42** | **5.4** |
+| with `tail_readers = 12`, and without [their budget](../docs/internals/transactions.md#short-transactions) | **161** | **42** | **5.4** |
 | `--store kafka` | **17,040** | **6,488** | **1,212** |
 | `--store kafka-no-fsync` | **689** | **132** | **17.3** |
 

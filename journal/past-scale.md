@@ -1,9 +1,9 @@
 # Past runs on many machines
 
-These are kept as they were recorded. [scale.md](../docs/scale.md) has the current figures.
+These are kept as they were recorded. [scale.md](../docs/reference/scale.md) has the current figures.
 
 Anabranch is designed for [workloads/fenwick.toml](../workloads/fenwick.toml): 80 hosts, 40,000 terminals, 3,000 workers and 1.2 GB/s.
-**It carries that load, but acknowledgements miss their limit.** This is [fenwick-wide.toml](../workloads/fenwick-wide.toml) with TLS and etcd, through two crashes and a pause ([report](../docs/reports/scale/fenwick-wide.json)):
+**It carries that load, but acknowledgements miss their limit.** This is [fenwick-wide.toml](../workloads/fenwick-wide.toml) with TLS and etcd, through two crashes and a pause ([report](reports/scale/fenwick-wide.json)):
 
 | | verified | ack p50, p99 | commit p99 | end to end p99 | longest stall | score |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -13,11 +13,11 @@ Anabranch is designed for [workloads/fenwick.toml](../workloads/fenwick.toml): 8
 That is one run, on 80 virtual machines of three cores and 80 of two for the clients, whose network uses most of their CPU. The slowest client machines, and a few starved hosts, set the p99.
 Each host's objects stayed in the file store on its own machine. With S3 it would send another 15 MB/s, which has not been tried at this size. [The journal](eighty-secure-hosts.md) has every run.
 
-The runs below were on 104 larger machines, without TLS, and are older than the [present commit protocol](../docs/architecture.md#a-commit-waits-for-no-host). None met all three limits at once.
+The runs below were on 104 larger machines, without TLS, and are older than the [present commit protocol](../docs/internals/transactions.md#a-commit-waits-for-no-host). None met all three limits at once.
 
 The machines were virtual, with four AMD EPYC cores and other tenants. Each one's packets went through a tunnel with one thread, and at any time a few of them lost
 more than a core to their hypervisor. Those that had been steadiest were given the clients and the controllers. Every run is with etcd and without TLS, and is a single one.
-The workloads and reports are in [reports/scale](../docs/reports/scale). Packets, cores and round trips are from samples that each machine took meanwhile, which are not kept there. Figures in bold miss their limits: 50 ms, 500 ms and 3 s.
+The workloads and reports are in [reports/scale](reports/scale). Packets, cores and round trips are from samples that each machine took meanwhile, which are not kept there. Figures in bold miss their limits: 50 ms, 500 ms and 3 s.
 
 ## Fenwick's evening
 
@@ -83,3 +83,61 @@ One [cause of the storm](datagrams.md#three-collapses) was mended between those 
 has been [mended since both](eighty-machines.md#the-cures), and tried only in the simulator.
 
 With one transaction shared by a stage's 1,000 workers (`shared-80`, at b8398bc), the commit p99 was 468 ms. Acknowledgements had a p99 of **168** and a stall of **5.2 s**, while a client machine was starved.
+
+## The evening at release 0.2.0
+
+These runs had TLS and etcd, and misses are bold. [fenwick-shapes.toml](../workloads/fenwick-shapes.toml) is harder: a stage's workers share one transaction, the leading controller crashes during a scale, and long-term storage runs at a fifth of its speed for 30 s.
+
+| | `fenwick-wide`, two runs | limit | `fenwick-shapes`, one run |
+| --- | --- | --- | --- |
+| events verified | all 37.2 million | all | all 38.0 million |
+| acknowledgement p50 | 13 ms | | 15 ms |
+| acknowledgement p99 | 36 and 33 ms | 50 ms | **102 ms** |
+| commit p99 | 114 and 121 ms | 500 ms | **978 ms** |
+| end to end p99, with commits every 10 s | 29.7 and 29.6 s | 32 s | 30.6 s |
+| longest stall | 1.2 and 0.8 s | 3 s | **3.9 s** |
+| takeovers | 15 and 9, where the faults need 6 | | 5 |
+| log bytes for each byte that terminals write | 4.7 | | 8.6 |
+| the fullest log server's disk | 638 MB | 4,000 MB | 2,148 MB |
+| peak memory of a host with its log server | 1,033 and 924 MB | 8,000 MB | 1,572 MB |
+| events for each server CPU second | 7,131 and 7,180 | | 6,513 |
+
+![The rates and the time to acknowledge in each second of the evening](reports/evening.svg)
+
+The plot is of the first run, from `scripts/plot-timeline 50 < journal/reports/scale/evening.json > journal/reports/evening.svg`.
+
+- **The machines decide the acknowledgement p99.** On these, a bare round trip had a p99 of 17 ms. On a set where it had 24 to 31 ms, two runs of a slightly earlier build gave **61 and 68 ms**, and met every other limit.
+  The ripple in the plot is their network's own traffic, which comes every 2 s.
+- **A failed host's load goes whole to one other host,** an idle one if there is one. These machines cannot carry twice their share, and one that was given that stalled its writers for **20 s**.
+- **Slow storage sends the stages' output through the log,** which fills these machines too. On a noisier set, the stages ran at about half their rate until 25 s after it ended.
+
+The machines were virtual and about 3 ms apart: 80 of three cores for the store, and 80 of two for the clients. Their network is a tunnel that runs on the same cores, and uses more CPU than the store does.
+Each host's objects stayed in a file store on its own machine. With S3 it would send another 15 MB/s, which has not been tried at this size.
+
+**At twice the load it misses every latency limit, but does not collapse.** One run of `fenwick-peak.toml` with `--load-factor 2` took about 450,000 events a second and verified them all, with an acknowledgement p99 of **19 s**.
+The client machines were full, while the median storage machine had 1.9 of its three cores busy. At the usual load, a client machine's tunnel takes 0.8 of a core, and the clients 0.4. Four times the load has not been run.
+
+The journal has [every secure run](eighty-secure-hosts.md), and [older ones]() without TLS. In those, a CPU second carried 82% as many events on 80 hosts as on 5.
+
+## Estimates
+
+These are arithmetic, from measurements that are older than today's code.
+
+**At 1,000 hosts, the controller binds first,** given a network that does not. Every transaction writes to most segments, so its work grows almost with the square of the
+cluster. On one machine, 90,000 shadows a second [cost it 0.18 cores](one-record-scales.md), which is 2 microseconds each. At 80 hosts the rest of its 0.3 cores is taken to go on messages.
+
+| what | at 80 hosts | at 1,000 | binds at about |
+| --- | --- | --- | --- |
+| shadows a second, through the controller's one thread | 90,000 | 7 million: 14 cores | 120 hosts for half a core, and 180 for a whole one |
+| etcd, where each log server notes its position every second | 0.2 cores | 2.5 cores | 200 hosts, for half a core |
+| a commit's round of calls, at 2,000 calls a second | 40 ms | 0.5 s | under 1,000 hosts, for a limit of 500 ms |
+| a host's sockets, one for each worker | 3,500 | 38,000 | 500 hosts, with 20,000 open files |
+| members of a reader group | 1,000 | 12,500 | 800 hosts, by the limit of 10,000 |
+
+Stages that keep their keys (`rekey = false`) write to a few segments each, and so escape the
+first row and the fourth. Otherwise, run several clusters.
+
+**At a week of retention, listing long-term storage binds first,** after its size: 730 TB, if the peak never ended. Hosts' memory and takeovers
+do not grow with history. But each container would have 600,000 objects, and lists them all every ten minutes and after a takeover, to find
+what earlier owners have left. It goes through the names in one step, during which it serves nothing: a tenth of a second or more. The file store
+also reads its whole folder for each listing.

@@ -1,6 +1,6 @@
 # The check of release 0.1.0
 
-This is the outcome of an independent check of [every promise](../docs/promises.md), by someone who wrote none of the servers or clients.
+This is the outcome of an independent check of [every promise](../docs/reference/promises.md), by someone who wrote none of the servers or clients.
 [The audit](../testing/audit/README.md) runs every node as its own process, records what clients send and get back while nodes fail under load, and judges the record.
 
 **On release 0.1.0 it made 236 runs, with 2,835 faults (1,924 with security) and 79,017,541 events.** No event was lost, repeated or reordered.
@@ -20,7 +20,7 @@ A storm prints its verdict at its end, and each scenario prints a line that begi
 
 *Held* means that [the runs on the final code](#the-runs) put it to the test and did not break it. Most scenarios ran only once or twice, so a rare failure could be missed.
 A row is also called broken if the README lists an open bug against it, whether or not a run met that bug.
-*Not checked* means by this check: most of those rows have tests of their own, which [the guarantees](../docs/guarantees.md) name.
+*Not checked* means by this check: most of those rows have tests of their own, which [the guarantees](../docs/reference/promises.md) name.
 
 | rows | outcome |
 | --- | --- |
@@ -90,7 +90,7 @@ Scenarios had seeds from 55379 up, unless another is named. Every run is here, f
 | `accepted-stale-registry` (4), `applications`, `changing-leaders`, `commands`, `commit-without-hosts` (3), `contracts`, `damaged-disk-and-pause`, `drains`, `empty-disk-and-pause`, `empty-file-store`, `empty-folders`, `exposed-nodes`, `failed-writers`, `failing-disks`, `five-copies` (4), `frozen-standbys`, `host-cannot-write-registry`, `host-without-registry`, `large-event`, `last-hosts-apart`, `late-appends`, `late-log-server`, `leader-cannot-write-registry`, `leader-without-registry`, `long-outage`, `lost-host`, `lost-log-server`, `lost-machines` (4), `lost-piece`, `lost-relay`, `lowered-budget`, `many-hosts`, `many-writers`, `moved-disks` (4), `no-controller` (2), `old-disk-and-pause`, `old-storage`, `other-build`, `power-cuts`, `restored-copy`, `restored-registry`, `running-copy`, `s3`, `shared-storage`, `short-reads`, `slow-registry`, `small-appends`, `stale-registry`, `stale-takeover` (4), `stranger`, `total-power-cuts`, `unmounted-storage`, `unwitnessed-stale-registry` (3), `used-numbers`, `wide-commits` (3) | off | 692 | 14,950,622 | Passed |
 
 No healing in a storm took over 48 s. Seeds 7051 and 8215 are those that had failed on earlier code.
-[Progress is promised](../docs/guarantees.md#not-promised) only while snapshots take under a quarter of the budget. An earlier run of seed 7051 had reached a fifth by its end, so a much longer storm would probably stall.
+[Progress is promised](../docs/reference/promises.md#not-promised) only while snapshots take under a quarter of the budget. An earlier run of seed 7051 had reached a fifth by its end, so a much longer storm would probably stall.
 
 ### The runs that failed
 

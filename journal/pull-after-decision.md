@@ -10,7 +10,7 @@ At 743b04d, on 80 machines, the median commit took 100 ms, the p99 was 5.8 s and
 
 ## The options
 
-[The architecture](../docs/architecture.md#a-commit-waits-for-no-host) describes the one that was chosen. The first three rows are from a prototype without scales, on ten hosts,
+[The architecture](../docs/internals/transactions.md#a-commit-waits-for-no-host) describes the one that was chosen. The first three rows are from a prototype without scales, on ten hosts,
 with one host stopped for 300 ms in every 500. Each is a single run on a busy machine.
 
 | option | commit p50, p99, ms | what is wrong with it |

@@ -67,7 +67,7 @@ The review read the settings, and the code that starts the brokers and drives th
 
 - In Kafka's favour are no fsync, no TLS, no long-term storage, an uncounted warm-up, uncounted writeback, and fixed partitions without rebalances.
 - Compression is rightly off, since the payloads are random.
-- Against it, the settings chase a latency limit that it misses anyway, and pay for that in small requests. So a second run gave up latency, with [these settings](../docs/comparisons.md#settings), and scored 1.8 times as much. Both ratios are published.
+- Against it, the settings chase a latency limit that it misses anyway, and pay for that in small requests. So a second run gave up latency, with [these settings](../testing/bench/README.md#settings), and scored 1.8 times as much. Both ratios are published.
 - Also against it, three brokers write 12.5 bytes for each byte to one shared disk, and their clients take nine cores. Its p99 here says little about Kafka on separate machines.
 
 ## Third series: f66b026a in turn with 9ec11a6

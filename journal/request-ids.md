@@ -3,7 +3,7 @@
 An independent check froze a client's gateway host, let the client set retention to 1 s through another host and then back to for ever, and woke the
 first host. It passed on its copy, and 1,000 acknowledged events were deleted. We had made each call safe to *repeat*, and had taken that for safe to
 *delay*. Reading every call with that in mind gave 14 tests, and each one failed: creations, scales, joins, renewals, drains and deletions all undid later work.
-[The document](../docs/late-calls.md) says how it works now.
+[The document](../docs/internals/late-calls.md) says how it works now.
 
 ## Options
 

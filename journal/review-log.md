@@ -8,7 +8,7 @@ An independent review attacked the last fixes of bugs [73](bugs/73-no-witness.md
   Owners changed and the registry restarted. A quarter had no restore: there every takeover ended, every server joined, and nothing was lost. In the rest no takeover went on without an entry.
   No owner outlived its restore, so the storm did not find bug 139. It is not kept.
 - **Incarnations on a real etcd of three members.** Some outlasted a frozen leader, a freeze of all three, and restarts of two members. None outlasted a restart of each in turn, or a restore from a snapshot, even beside a member that was left running or behind `etcd gateway`.
-  **Behind `etcd grpc-proxy`, one outlasted the restore.** The [deployment guide](../docs/deployment.md#etcd) forbids such a proxy. While the leader was frozen, one check took 5 s to fail.
+  **Behind `etcd grpc-proxy`, one outlasted the restore.** The [deployment guide](../docs/operate/deployment.md#etcd) forbids such a proxy. While the leader was frozen, one check took 5 s to fail.
 - With its rule broken, the test of 119's two members fails. So does the test that reads an unfinished roll from every holder.
 - For bug 130, a new test keeps the owner of the missing object away after all hosts have stopped. Nothing was put.
 - The proof of 73's open case holds for a backup that names no server. The README described the case too narrowly, and a second test now shows the wider form, for which the proof needs one more premise.

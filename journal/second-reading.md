@@ -1,7 +1,7 @@
 # A second reading
 
 This is an independent reading, by a model that knew Kafka and had not seen the project. It followed [the first](new-user.md).
-The model read only the README and [the architecture](../docs/architecture.md) at 3534ce43, wrote down its answers, and then read the code. Nothing was built or run.
+The model read only the README and [the architecture](../docs/internals/architecture.md) at 3534ce43, wrote down its answers, and then read the code. Nothing was built or run.
 
 ## Answers, written before any code was opened
 

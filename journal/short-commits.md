@@ -11,7 +11,7 @@ With commits every 100 ms the aims were 350 ms, and half the score of 10 s commi
 ## What was built, and what each part gains
 
 All rows are single runs of 16 s at cfb51e98, with TLS, on etcd, on one quiet machine with 32 cores. The build had no link-time optimisation, and had temporary switches to take each part out.
-The job is the one in [performance.md](../docs/performance.md#choosing-a-commit-interval), with a scale at 10 s. Rows with a star also timed each step, which costs a little.
+The job is the one in [performance.md](../docs/reference/performance.md#choosing-a-commit-interval), with a scale at 10 s. Rows with a star also timed each step, which costs a little.
 The machine drifts by up to 20% between runs, so only the larger differences mean anything.
 
 | build | end to end p99 | commit p50; p99 | ack p99 | score |

@@ -12,7 +12,7 @@ A card authorisation is declined after 3 s, and a lost zone stalled writers for 
 
 ## The design
 
-[The architecture](../docs/architecture.md#health-and-failover) describes it. These were the choices.
+[The architecture](../docs/internals/failover.md#health-and-failover) describes it. These were the choices.
 
 | question | chosen | not chosen, and why |
 | --- | --- | --- |

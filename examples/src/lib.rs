@@ -18,7 +18,7 @@ mod terminals;
 
 pub use evening::{Pace, demo};
 
-/// Compiles the example in `docs/rust.md`.
+/// Compiles the example in `docs/guides/rust.md`.
 #[cfg(doctest)]
-#[doc = include_str!("../../docs/rust.md")]
+#[doc = include_str!("../../docs/guides/rust.md")]
 struct RustPage;

@@ -2,7 +2,7 @@
 
 **Fixed,** by the third attempt, which is [at the end](#the-third-fix). The sections before it tell of the first two.
 
-It broke P18 of [the promises](../../docs/promises.md), and let a token that may only read have others' containers or the lead moved.
+It broke P18 of [the promises](../../docs/reference/promises.md), and let a token that may only read have others' containers or the lead moved.
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 In the simulator, in a secure cluster whose storage had stopped and whose logs were full, the controllers were restarted. An administrator's deletion of a stream then had no answer in ten minutes, and freed nothing.
-That breaks X17 of [the promises](../../docs/promises.md). An independent review of [bug 76](76-drain-on-a-full-log.md) found it.
+That breaks X17 of [the promises](../../docs/reference/promises.md). An independent review of [bug 76](76-drain-on-a-full-log.md) found it.
 
 ## Cause
 

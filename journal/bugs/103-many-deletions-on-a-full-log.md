@@ -5,7 +5,7 @@ It lost nothing, and ended when long-term storage returned.
 ## How it showed
 
 In the simulator, in a secure cluster whose storage had stopped and whose logs were full, an administrator deleted one empty stream after another.
-That breaks X17 of [the promises](../../docs/promises.md), and was first seen with [bug 101](101-deletion-after-a-change-of-leader.md).
+That breaks X17 of [the promises](../../docs/reference/promises.md), and was first seen with [bug 101](101-deletion-after-a-change-of-leader.md).
 
 | budget | restarts of hosts before each deletion | the first with no answer in two minutes |
 | --- | --- | --- |

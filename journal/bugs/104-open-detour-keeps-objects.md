@@ -5,7 +5,7 @@ This is fixed. It cost storage, and harmed no event.
 ## How it showed
 
 It was [suspected from reading](../suspected-host.md). In the simulator, eleven transactions each wrote a detour to one container, which put each into an object of its own. All but the first were aborted.
-Ten minutes later all eleven objects were still there. With the first aborted too, none was. That breaks O11 of [the promises](../../docs/promises.md).
+Ten minutes later all eleven objects were still there. With the first aborted too, none was. That breaks O11 of [the promises](../../docs/reference/promises.md).
 
 ## Cause
 

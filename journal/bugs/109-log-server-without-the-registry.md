@@ -1,6 +1,6 @@
 # Bug 109: log servers that lack the registry stop a takeover, though others could vouch for the new owner
 
-It broke P1 of [the promises](../../docs/promises.md), and lost nothing. The fix of [bug 74](74-copy-of-a-running-cluster.md) brought it.
+It broke P1 of [the promises](../../docs/reference/promises.md), and lost nothing. The fix of [bug 74](74-copy-of-a-running-cluster.md) brought it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 110: as the logs' snapshots grow, a small budget takes less and less, until writes wait for minutes
 
-It broke P1 of [the promises](../../docs/promises.md), and lost nothing. With only this fix the audit's seed still failed, after 54 faults. [It passed all 104](../audit-runs.md#from-5479974-to-99013bb) once it also had those of bugs [118](118-stages-fall-behind.md) and [132](132-outcomes-fill-the-controller.md).
+It broke P1 of [the promises](../../docs/reference/promises.md), and lost nothing. With only this fix the audit's seed still failed, after 54 faults. [It passed all 104](../audit-runs.md#from-5479974-to-99013bb) once it also had those of bugs [118](118-stages-fall-behind.md) and [132](132-outcomes-fill-the-controller.md).
 
 ## How it showed
 

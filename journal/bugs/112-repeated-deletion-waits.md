@@ -3,7 +3,7 @@
 ## How it showed
 
 In the simulator, storage had stopped, the logs were full, and log servers lost power while an administrator deleted streams. One deletion had no answer in a minute, though every server had room in the administrator's share of the reserve.
-That breaks X17 of [the promises](../../docs/promises.md).
+That breaks X17 of [the promises](../../docs/reference/promises.md).
 
 ## Cause
 

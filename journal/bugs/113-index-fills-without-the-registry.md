@@ -1,6 +1,6 @@
 # Bug 113: without the registry, appends stop when the index is full, though the log has room
 
-**Fixed, at [the second attempt](#the-second-fix).** The manifests of [bug 11](11-old-copy-of-storage.md) caused it. It breaks P3 of [the promises](../../docs/promises.md), and loses nothing.
+**Fixed, at [the second attempt](#the-second-fix).** The manifests of [bug 11](11-old-copy-of-storage.md) caused it. It breaks P3 of [the promises](../../docs/reference/promises.md), and loses nothing.
 
 ## How it showed
 

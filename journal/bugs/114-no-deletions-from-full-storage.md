@@ -3,7 +3,7 @@
 **Fixed.** Deletions no longer wait for a challenge, and the spares are gone ([object-identity](../object-identity.md)). Both tests that were expected to fail pass unchanged.
 After a restart of the controllers and log servers together, older objects are held until a claim, which needs `--skip-challenge` on such storage. The rest of this file describes the earlier fixes.
 
-The challenge of [bug 74](74-copy-of-a-running-cluster.md) caused it. It broke O11 of [the promises](../../docs/promises.md), and lost nothing.
+The challenge of [bug 74](74-copy-of-a-running-cluster.md) caused it. It broke O11 of [the promises](../../docs/reference/promises.md), and lost nothing.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 118: stages fall behind in a storm with only three containers
 
-Two causes are fixed. It broke P1 of [the promises](../../docs/promises.md), and lost nothing.
+Two causes are fixed. It broke P1 of [the promises](../../docs/reference/promises.md), and lost nothing.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 132: remembered outcomes use up `transaction-bytes`, and transactions and cuts stop for minutes
 
-It broke P1 of [the promises](../../docs/promises.md), and lost nothing.
+It broke P1 of [the promises](../../docs/reference/promises.md), and lost nothing.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ Earlier runs of that seed were throttled too much to get there.
 Each outcome was charged 40 bytes, its owner's name and 28 bytes for each participant, for ten minutes of the leader's clock. The total is a twelfth of the budget.
 One client may hold three quarters of it, and begin things within three quarters of that: 1.14 MB here, or about 22 transactions a second. The load made 26.
 
-The limit is [documented](../../docs/security.md#what-the-controller-holds), and the errors were true. But the guarantees do not list it among what progress needs.
+The limit is [documented](../../docs/reference/limits.md#what-the-controller-holds), and the errors were true. But the guarantees do not list it among what progress needs.
 Nothing slows a client as it nears the limit, so it stops dead until its oldest outcomes expire. And cuts were held to the same limit, so readers stopped too.
 
 ## Fix

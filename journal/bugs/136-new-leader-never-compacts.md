@@ -1,6 +1,6 @@
 # Bug 136: a new leader on full log servers may never take the snapshot that frees them
 
-Fixed. It broke P1 of [the promises](../../docs/promises.md): all writes stopped until the leader changed. It lost nothing.
+Fixed. It broke P1 of [the promises](../../docs/reference/promises.md): all writes stopped until the leader changed. It lost nothing.
 
 ## How it showed
 

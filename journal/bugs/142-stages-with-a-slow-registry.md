@@ -1,6 +1,6 @@
 # Bug 142: with a slow registry and a small log, stages redo most of their work
 
-This is fixed. It broke P1 of [the promises](../../docs/promises.md) as the audit judges it, which allows stages two minutes to catch up. It lost nothing.
+This is fixed. It broke P1 of [the promises](../../docs/reference/promises.md) as the audit judges it, which allows stages two minutes to catch up. It lost nothing.
 
 ## How it showed
 

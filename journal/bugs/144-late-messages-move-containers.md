@@ -49,7 +49,7 @@ The last has no move in the 1,000 seeds of the test, but only by luck: seeds 266
 | median | 1.8 s | 2.5 s |
 | 90th percentile | 2.8 s | 3.2 s |
 | longest | 4.7 s | 4.7 s |
-| runs over the 2.5 s of P16 in [the promises](../../docs/promises.md) | 29 | 79 |
+| runs over the 2.5 s of P16 in [the promises](../../docs/reference/promises.md) | 29 | 79 |
 
 That would spare one needless move in a hundred such spells of a bad network, and miss P16 for another quarter of the hosts that lose packets. So it was undone.
 The first column also shows that, in a cluster of three, such a host already takes longer than 2.5 s in one run of seven ([bug 147](147-lossy-host-found-late.md)).

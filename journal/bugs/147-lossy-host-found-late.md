@@ -5,7 +5,7 @@
 ## How it showed
 
 It was measured in the simulator, as the price of a fix for [bug 144](144-late-messages-move-containers.md) was weighed.
-One host of three loses 5% of the packets that it sends. P16 of [the promises](../../docs/promises.md) says that load leaves a slow host within 2.5 s.
+One host of three loses 5% of the packets that it sends. P16 of [the promises](../../docs/reference/promises.md) says that load leaves a slow host within 2.5 s.
 In 29 of 200 seeds no host had been found sick by then. The median was 1.8 s, and the longest 4.7 s.
 
 ## Cause

@@ -27,4 +27,4 @@ The tests are in `test_copies.py`.
 
 ## What is left
 
-No store can see a program that copies the *data* out in its loop and then swallows its own error, or one whose work on a copy fails before it has read an event. [Both are not promised](../../docs/guarantees.md#not-promised).
+No store can see a program that copies the *data* out in its loop and then swallows its own error, or one whose work on a copy fails before it has read an event. [Both are not promised](../../docs/reference/promises.md#not-promised).

@@ -1,6 +1,6 @@
 # 300: A busy cluster never became whole
 
-**Fixed.** It broke P2 of [the promises](../../docs/promises.md), and lost nothing. The fix of [bug 100](100-busy-node-found-sick.md) brought it.
+**Fixed.** It broke P2 of [the promises](../../docs/reference/promises.md), and lost nothing. The fix of [bug 100](100-busy-node-found-sick.md) brought it.
 
 A container did not return to its preferred host while that was overloaded. A late host counts as overloaded whenever most hosts are about as late, even if it has no container at all.
 So on a cluster that was short of CPU, one drain or restart left a stand-in with two containers and their home with none, for as long as the load lasted.

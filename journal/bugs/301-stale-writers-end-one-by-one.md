@@ -1,6 +1,6 @@
 # 301: A client with many writers can store nothing for minutes
 
-**Fixed.** It broke P1 and E10 of [the promises](../../docs/promises.md), and lost nothing. [An independent check](../independent-check.md) met it in five runs.
+**Fixed.** It broke P1 and E10 of [the promises](../../docs/reference/promises.md), and lost nothing. [An independent check](../independent-check.md) met it in five runs.
 
 One client had 200 anonymous writers, and lost its connections during a flood. Some of their flushes then waited for up to 218 s, while all other clients went on.
 Every such cluster kept writers' marks for 3 s. This met it in both of two tries:

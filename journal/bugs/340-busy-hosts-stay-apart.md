@@ -1,6 +1,6 @@
 # 340: Two busy hosts that could not reach each other stalled for good
 
-**Fixed.** It broke P1 and P7 of [the promises](../../docs/promises.md), and lost nothing that is known. The fix of [bug 100](100-busy-node-found-sick.md) brought it, as it brought [bug 300](300-no-return-to-a-busy-host.md).
+**Fixed.** It broke P1 and P7 of [the promises](../../docs/reference/promises.md), and lost nothing that is known. The fix of [bug 100](100-busy-node-found-sick.md) brought it, as it brought [bug 300](300-no-return-to-a-busy-host.md).
 
 If one container must pull from another, and their hosts have no way to each other, the leader moves both to one host. It did not do so while either host was overloaded.
 But a host that no probe reaches is late. If it also has a container or a load that it has not proven, it counts as overloaded, and it proves nothing while it is late. So the broken link itself forbade the move that would have ended the stall.

@@ -1,6 +1,6 @@
 # 350: A standby said that it was ready before its first backup
 
-**Fixed.** It broke O14 of [the promises](../../docs/promises.md), and lost nothing.
+**Fixed.** It broke O14 of [the promises](../../docs/reference/promises.md), and lost nothing.
 
 The test of the backup runbook failed once on a busy machine. It killed the standby as soon as `/readyz` gave 200, and the promotion then found no complete backup.
 

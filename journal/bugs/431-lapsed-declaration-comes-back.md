@@ -35,6 +35,6 @@ Until a lost server is removed or replaced, each power cut needs its declaration
 ## What is not promised
 
 Two servers that are both declared lost while they still run can later make a quorum unseen. If the registry then loses that time and both are away again, what only they have is given up. The model has that case.
-No fix is possible. The takeover sees just what it would if both were really gone, and the declarations exist to let it go on then. [Known issues](../../docs/known-issues.md#by-design) has it.
+No fix is possible. The takeover sees just what it would if both were really gone, and the declarations exist to let it go on then. [Known issues](../../docs/reference/promises.md#not-promised) has it.
 
 A drain could hide a declaration from the second rule, which was [bug 1456](1456-drain-hides-a-declaration.md).

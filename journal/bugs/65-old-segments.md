@@ -12,7 +12,7 @@ A sealed segment stayed in the controller's state, and in its container's, until
 
 ## Fix
 
-Both forget a segment some time after retention has emptied it. [architecture.md](../../docs/architecture.md#old-segments) says when, and what each kind of client is told if it comes back to one.
+Both forget a segment some time after retention has emptied it. [architecture.md](../../docs/internals/transactions.md#old-segments) says when, and what each kind of client is told if it comes back to one.
 No answer to a writer or a reader depends on how long that time is. It only keeps transactions from being aborted.
 A stream's head now also moves on to a later epoch that has no events, or an idle stream would forget nothing.
 

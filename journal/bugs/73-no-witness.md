@@ -153,7 +153,7 @@ The tests are `a_log_does_not_begin_again_with_new_servers_on_a_registry_from_be
 **A backup that names three servers can do the same, if two of them are then declared lost and run again after the restore.** New servers joined without their marks, and the restore undoes the declarations.
 `a_log_does_not_begin_again_with_two_servers_that_were_declared_lost_before_it_began` is expected to fail. With a ledger in the backup, the same steps lost nothing.
 
-No fix is possible while a first start needs only the registry and a quorum of log servers, as P1 and P2 of the [promises](../../docs/promises.md) say. Take two runs, which are the same until the backup.
+No fix is possible while a first start needs only the registry and a quorum of log servers, as P1 and P2 of the [promises](../../docs/reference/promises.md) say. Take two runs, which are the same until the backup.
 
 - In the first, servers A start, a log begins on them, and an entry is acknowledged. Before anything is tiered, every node stops, and the backup is restored. Servers B and an owner start, on machines that were off.
 - In the second, every node stops at the moment of the backup, and the registry restarts. The same servers B and the same owner start.
@@ -174,7 +174,7 @@ Two rules would close that too, each by giving up the proof's premise, and so br
 
 ## Limits
 
-- A loss of under two seconds can still go unnoticed, as the [guarantees](../../docs/guarantees.md) say. The check of later ledgers narrows that, but a server learns that an entry was acknowledged only with the next.
+- A loss of under two seconds can still go unnoticed, as the [guarantees](../../docs/reference/promises.md) say. The check of later ledgers narrows that, but a server learns that an entry was acknowledged only with the next.
 - A registry that is set back without a restart, or behind a proxy that hides one, is noticed only by the marks and the clocks.
 - `--believe-after` opts out of the wait for a witness, and of the check of later ledgers. So does declaring a member lost, of the latter.
 
@@ -204,7 +204,7 @@ On a full log, that takes at most one entry of the reserve for each container an
 ## What failed on the way
 
 Two stricter rules were built and dropped. With every takeover waiting for all servers but one, the test of random links failed, and any two dead log servers of 80 would have stopped every takeover.
-With a commit waiting until each of its containers had answered the present leader, a sound cluster did not answer one in 60 s, against P5 of the [promises](../../docs/promises.md).
+With a commit waiting until each of its containers had answered the present leader, a sound cluster did not answer one in 60 s, against P5 of the [promises](../../docs/reference/promises.md).
 
 Comparing a checksum of the container's last order was considered for 3. It is not enough, since a log that has gone back hands out the same ids again, and so can make the same order.
 

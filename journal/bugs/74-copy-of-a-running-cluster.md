@@ -89,7 +89,7 @@ The registry has a new record, `StorageReceipt`. A host now refuses a registry t
 
 **Availability.** A node that is cut off from the registry counts as down towards every process that starts later, unless it reaches a log server that has seen that process listed. So if all log servers are cut off, such a process cannot take the log over until a link is back,
 though it has the registry itself. It then goes on unaided. A log server that has restarted since the cut is of no help, since its boot is not known. Processes that were running before are not affected.
-At 52adcb5 they all went on, so P1 of the [promises](../../docs/promises.md) now holds only if the nodes that it counts reach the registry, or a log server that does. Log servers have one new call, `Vouch`.
+At 52adcb5 they all went on, so P1 of the [promises](../../docs/reference/promises.md) now holds only if the nodes that it counts reach the registry, or a log server that does. Log servers have one new call, `Vouch`.
 
 Some such cost cannot be avoided. Cut a ledger's servers off from every node but one new process, which asks to take over. In one run that process is the cluster's own. In the other it is a copy's, and has registered in a snapshot
 of the registry that was taken as the links were cut. It can send the same bytes in both, so the servers admit it in both or in neither. Asking hosts and controllers too would narrow the cost a little further, and has not been built.

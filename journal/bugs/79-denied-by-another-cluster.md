@@ -4,7 +4,7 @@
 
 An independent check ran `anabranch-audit scenarios stranger --security on --seed 8108`. For ten seconds, the address of a host belonged to a host of another cluster with the same certificate authority.
 Writers that had no deadline stopped with `access denied: the token is unknown, or has been revoked`, though their token was good. 1,197 writes were refused.
-[The guarantees](../../docs/guarantees.md) say that a client treats such a host as unreachable. No event was lost or repeated, none that was refused was stored, and new writers worked once the right host was back.
+[The guarantees](../../docs/reference/promises.md) say that a client treats such a host as unreachable. No event was lost or repeated, none that was refused was stored, and new writers worked once the right host was back.
 
 ## Cause
 

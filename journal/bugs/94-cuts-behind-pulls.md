@@ -1,6 +1,6 @@
 # Bug 94: on a throttled log, cuts and scales still waited for minutes while stages are behind
 
-It breaks P1 of [the promises](../../docs/promises.md), and is what remains of [bug 80](80-stages-that-are-behind.md).
+It breaks P1 of [the promises](../../docs/reference/promises.md), and is what remains of [bug 80](80-stages-that-are-behind.md).
 
 ## How it showed
 

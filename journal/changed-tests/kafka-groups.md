@@ -24,4 +24,4 @@ A model that wrote none of this code read the changes. It ran neither the tests 
 | `test_debezium_...`, `test_mirrormaker_...` | The first versions were wrong to expect no repeats, and the assertions are unchanged. **But nothing now runs Connect or MirrorMaker with their default producers.** A run that allows repeats and no loss is missing. |
 | `names_and_addresses_follow_their_rules` | As strict, with `kafka::calls`, which checks that no other stream can have such a name. |
 | five mutants of compaction | As strict. Each breaks the same rule. |
-| not listed above: `test_franz_gos_own_tests_pass` | It leaves out `TestConsumeRegex`, which expects `__consumer_offsets`. [The guide](../../docs/kafka.md#tests) says so. |
+| not listed above: `test_franz_gos_own_tests_pass` | It leaves out `TestConsumeRegex`, which expects `__consumer_offsets`. [The guide](../../testing/README.md#kafkas-programs) says so. |

@@ -1,7 +1,7 @@
 # Tests and promises that were eased before release 0.2.0
 
 An independent review judged each change against f44040c7, by reading its commit or record and today's code. It ran nothing, so it cannot say whether a case passes once it is put back.
-One that fails needs a fix, or else a mark and a place among the open bugs. Rows such as Z3 are those of [the promises](../../docs/promises.md).
+One that fails needs a fix, or else a mark and a place among the open bugs. Rows such as Z3 are those of [the promises](../../docs/reference/promises.md).
 
 | change | verdict | what must be put back |
 | --- | --- | --- |

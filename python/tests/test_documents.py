@@ -9,7 +9,9 @@ import pytest
 from cluster import ROOT, Cluster
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/python.md", "docs/replay.md", "docs/state.md"])
+@pytest.mark.parametrize(
+    "page", ["README.md", "docs/guides/python.md", "docs/guides/replay.md", "docs/guides/state.md"]
+)
 def test_the_examples_run(own_cluster: Cluster, tmp_path: Path, page: str) -> None:
     examples = re.findall(r"```python\n(.*?)```", (ROOT / page).read_text(), re.DOTALL)
     assert examples

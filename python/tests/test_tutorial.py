@@ -1,4 +1,4 @@
-"""docs/tutorial.md's commands run in one shell, and print what it shows."""
+"""docs/start/tutorial.md's commands run in one shell, and print what it shows."""
 
 import os
 import re
@@ -13,7 +13,7 @@ from cluster import ROOT, TARGET
 
 
 def test_the_tutorial_does_what_it_says(tmp_path: Path) -> None:
-    blocks = re.findall(r"^```(\w+)\n(.*?)^```", (ROOT / "docs/tutorial.md").read_text(), re.M | re.S)
+    blocks = re.findall(r"^```(\w+)\n(.*?)^```", (ROOT / "docs/start/tutorial.md").read_text(), re.M | re.S)
     script, shown = ("".join(text for kind, text in blocks if kind == wanted) for wanted in ("sh", "text"))
     with socket.create_server(("127.0.0.1", 0)) as probe:
         address = f"127.0.0.1:{probe.getsockname()[1]}"

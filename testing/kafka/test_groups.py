@@ -14,7 +14,7 @@ from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from conftest import CLIENTS, Cluster, wait_until
 from test_clients import CODECS, read_all
 
-# Those of franz-go's tests that need a broker, and neither transactions nor what `docs/kafka.md` says is not served.
+# Those of franz-go's tests that need a broker, and neither transactions nor what `docs/guides/kafka.md` says is not served.
 # TestConsumeRegex is left out since it expects a topic `__consumer_offsets`.
 FRANZ_GO_TESTS = [
     "TestAddRemovePartitions",

@@ -1,12 +1,13 @@
 //! Runs the commands in a document, so that what an operator is told to type is tested.
 
+use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
-const RUNBOOK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/runbook.md");
+const RUNBOOK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/operate");
 
 /// No other machine is reached. Each `ssh` is printed instead, and waits for a line that says it has been done.
 /// A node is given the name that it has in tests, and a command that fails ends the script even in the middle of a list.
@@ -20,10 +21,17 @@ anabranch() {
 }
 "#;
 
-/// The blocks of shell commands in one section of the runbook.
+/// The blocks of shell commands in one section of the runbook, whichever of its pages has that.
 pub fn blocks<const N: usize>(heading: &str) -> Result<[String; N]> {
-    let runbook = std::fs::read_to_string(RUNBOOK).context(RUNBOOK)?;
-    let (_, rest) = runbook.split_once(&format!("\n## {heading}\n")).context("there is no such section")?;
+    let mut found = Vec::new();
+    for entry in fs::read_dir(RUNBOOK).context(RUNBOOK)? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|it| it == "md") {
+            let page = fs::read_to_string(path)?;
+            found.extend(page.split(&format!("\n## {heading}\n")).skip(1).map(str::to_owned));
+        }
+    }
+    let [rest] = &found[..] else { bail!("{} sections are named {heading:?}", found.len()) };
     let section = rest.split("\n## ").next().unwrap_or(rest);
     let blocks =
         section.split("```sh\n").skip(1).filter_map(|rest| Some(rest.split_once("```")?.0.to_owned()));

@@ -220,7 +220,7 @@ pub enum Claimant {
     Probe,
 }
 
-/// Which rows of docs/promises.md a comparison is about.
+/// Which rows of docs/reference/promises.md a comparison is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Rule {
     /// T26: a balance that a stage keeps in its state is the sum of the deposits so far.

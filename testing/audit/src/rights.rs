@@ -1,4 +1,4 @@
-//! Who may do what to the load's streams, transactions and groups, as docs/security.md has it.
+//! Who may do what to the load's streams, transactions and groups, as docs/operate/security.md has it.
 
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;

@@ -1,4 +1,4 @@
-//! The benchmark: an exactly-once pipeline under load and faults, with every event checked. See `docs/benchmark.md`.
+//! The benchmark: an exactly-once pipeline under load and faults, with every event checked. See `testing/bench/README.md`.
 //!
 //! A run has *parts*, which are machines' [`servers`] and shares of the [`load`], and a [`director`] that keeps them in
 //! step over a [`link`]. Each part records a [`history`]. The merged history is all that [`check`] and [`report`] see.

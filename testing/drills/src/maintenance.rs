@@ -1,4 +1,4 @@
-//! What an operator does to a cluster under load, step by step as docs/runbook.md has it.
+//! What an operator does to a cluster under load, step by step as docs/operate/maintenance.md has it.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Every command in docs/backups.md, as it is written there, in a secure cluster.
+//! Every command in docs/operate/backups.md, as it is written there, in a secure cluster.
 
 use std::process::Command;
 
@@ -7,7 +7,7 @@ use anyhow::Result;
 
 use crate::backups::rig::Desk;
 
-const DOCUMENT: &str = include_str!("../../../../docs/backups.md");
+const DOCUMENT: &str = include_str!("../../../../docs/operate/backups.md");
 const ALERTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/standby-alerts.yml");
 
 #[test]

@@ -110,7 +110,7 @@ fn promtool_accepts_the_rules_and_the_metrics_and_each_metric_is_documented() {
     promtool(&["check", "rules", "alerts.yml"], Stdio::null());
     let (site, scrape) = (site(), tempfile::NamedTempFile::new().unwrap());
     exercise(&site);
-    let document = fs::read_to_string(in_repository("docs/monitoring.md")).unwrap();
+    let document = fs::read_to_string(in_repository("docs/operate/monitoring.md")).unwrap();
     for node in &site.cluster.nodes {
         let text = get(&format!("http://{}/metrics", node.http.as_ref().unwrap())).text;
         fs::write(&scrape, &text).unwrap();

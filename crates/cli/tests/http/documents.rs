@@ -9,7 +9,7 @@ use crate::http::{address, in_repository, site};
 #[test]
 fn the_examples_in_the_document_say_what_it_shows() {
     let (site, folder) = (site(), TempDir::new().unwrap());
-    let document = fs::read_to_string(in_repository("docs/http.md")).unwrap();
+    let document = fs::read_to_string(in_repository("docs/guides/http.md")).unwrap();
     let blocks = document.split("```console\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     let (commands, shown): (Vec<_>, Vec<_>) =
         blocks.flat_map(str::lines).partition(|line| line.starts_with("$ "));

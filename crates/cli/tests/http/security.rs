@@ -120,7 +120,7 @@ fn a_follower_is_cut_off_when_its_token_is_revoked() {
 fn the_documents_example_with_a_token_works() {
     let (site, token_file) = (secure_site(), tempfile::NamedTempFile::new().unwrap());
     fs::write(&token_file, token(&site, "someone", Right::Read, "").reveal()).unwrap();
-    let document = fs::read_to_string(in_repository("docs/http.md")).unwrap();
+    let document = fs::read_to_string(in_repository("docs/guides/http.md")).unwrap();
     let example = document.lines().find(|line| line.starts_with("curl --cacert")).unwrap();
     let mut shell = Command::new("sh");
     shell.args(["-c", &example.replace("localhost:7480", &address(&site, Role::Host, 0))]);

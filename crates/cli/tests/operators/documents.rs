@@ -51,7 +51,8 @@ fn the_runbooks_restart_upgrade_roll_back_and_finalising_run_under_load_and_lose
 /// Each zone has one machine. Only the addresses and the folders are replaced.
 #[test]
 fn the_commands_for_three_zones_give_a_cluster_that_would_survive_the_loss_of_each() -> Result<()> {
-    let document = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/deployment.md"))?;
+    let document =
+        fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/operate/deployment.md"))?;
     let lines = document.lines().skip_while(|line| *line != "# on a1").take_while(|line| *line != "```");
     let lines = Vec::from_iter(lines.filter_map(|line| line.strip_prefix("anabranch ")));
     let folder = tempfile::tempdir()?;

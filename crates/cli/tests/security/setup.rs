@@ -193,7 +193,7 @@ fn revoking_a_token_or_rotating_the_keys_fails_with_the_name_of_a_host_that_has_
     })
 }
 
-/// The steps are those of docs/security.md.
+/// The steps are those of docs/operate/security.md.
 #[test]
 fn the_recovery_from_a_stolen_folder_leaves_the_thief_no_certificate_and_no_token() -> Result<()> {
     Rig::secure(async |rig| {

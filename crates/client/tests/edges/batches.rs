@@ -7,7 +7,7 @@ use crate::edges::workers::{EVENTS, copy, every_second, join, require_all_copied
 use crate::events::write;
 use crate::rig::{Cluster, run_with};
 
-/// After `mishap`, the loop of docs/rust.md must copy each event once, even if it is begun again after an error.
+/// After `mishap`, the loop of docs/guides/rust.md must copy each event once, even if it is begun again after an error.
 pub fn copy_all_after(mishap: impl AsyncFn(&Cluster, &mut Worker, &Stream) + Sync) {
     run_with(false, 3, 1, async |cluster| {
         let (input, output) = (cluster.stream("in", 1).await, cluster.stream("out", 1).await);

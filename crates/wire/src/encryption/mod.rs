@@ -2,7 +2,7 @@
 //!
 //! A client gets a [`Ticket`] and its key over TLS. Any host derives that key again from the ticket, so a client needs
 //! no handshake with each host. What is encrypted is a whole [`Datagram`](crate::datagram::Datagram), so nothing above
-//! the socket differs from a cluster without security. docs/security.md has the argument for each rule.
+//! the socket differs from a cluster without security. docs/internals/encryption.md has the argument for each rule.
 //!
 //! ```text
 //! request:  version u8 | ticket 28 or 36 | recipient 12 | number u64 | ciphertext | tag 16

@@ -16,7 +16,7 @@ use super::rig::Rig;
 use crate::cluster::Role;
 use crate::record::{Fact, Rule};
 
-/// Its `--memory`, the two bounds of 128 MiB in docs/security.md, and the HTTP API's bodies and 64 readers of 2 MiB.
+/// Its `--memory`, the two bounds of 128 MiB in docs/reference/limits.md, and the HTTP API's bodies and 64 readers of 2 MiB.
 const HOST_BOUND_BYTES: u64 = (256 + 2 * 128 + 64 + 128) << 20;
 /// An idle one takes under 100 MB, and one client may have 32 MiB of calls waiting and 128 MiB of state.
 const CONTROLLER_BOUND_BYTES: u64 = 400 << 20;

@@ -1,4 +1,4 @@
-//! Kafka's clients, against real brokers for comparison, or against the store's listeners. See `docs/comparisons.md`.
+//! Kafka's clients, against real brokers for comparison, or against the store's listeners. See `testing/bench/README.md`.
 //!
 //! Only the clients are different. The events, the measuring, the faults, the checker and the report are a run's own.
 //! Kafka's clients block, so each terminal instance, worker and reader is a thread.

@@ -1,4 +1,4 @@
-//! Judges a history against its workload's limits, and reports on it. `docs/benchmark.md` lists the keys.
+//! Judges a history against its workload's limits, and reports on it. `testing/bench/README.md` lists the keys.
 
 mod bounds;
 mod faults;

@@ -1,4 +1,4 @@
-//! A secure cluster's datagrams, and an enemy who can record, change and send any packet. The rules are in docs/security.md.
+//! A secure cluster's datagrams, and an enemy who can record, change and send any packet. The rules are in docs/internals/encryption.md.
 
 use std::time::Duration;
 

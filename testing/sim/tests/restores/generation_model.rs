@@ -1,6 +1,6 @@
 //! Random orders of a name's uses, forgets, backups, restores, interrupted replays and late requests.
 //!
-//! The till does as docs/backups.md says. A restore takes any backup of any history. Every use begins with the same
+//! The till does as docs/operate/backups.md says. A restore takes any backup of any history. Every use begins with the same
 //! event, so only generations tell them apart. Now and then the till opens or forgets its name without a generation, as one
 //! that keeps none would, and whatever it is then let write must not be skipped.
 

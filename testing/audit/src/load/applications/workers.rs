@@ -1,4 +1,4 @@
-//! One more worker of a stage, with the loop of docs/rust.md, whose calls are cancelled and which goes on after errors.
+//! One more worker of a stage, with the loop of docs/guides/rust.md, whose calls are cancelled and which goes on after errors.
 
 use std::time::Duration;
 
