@@ -147,7 +147,8 @@ impl Copier {
             if bytes >= OBJECT_BYTES || !(goes_on || parts.is_empty()) {
                 // A long queue would put off the saving of progress.
                 drop(self.target.await_turn(bytes).await?);
-                let object = copy.add_object(key, self.uploader, std::mem::take(&mut parts));
+                let object =
+                    copy.add_object(&self.target.env, key, self.uploader, std::mem::take(&mut parts)).await;
                 uploads.push(self.upload(object, bytes).await);
                 goes_on &= self.target.env.now() < deadline;
             }

@@ -51,3 +51,14 @@ pub(crate) const FEED_BACKLOG_EVENTS: usize = 250_000;
 pub(crate) const FEED_REPLY_BYTES: usize = 256 << 10;
 /// A backup that comes back later than this begins a new feed.
 pub(crate) const FEED_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+// Compression (journal/compression.md).
+
+/// Higher levels make JSON no smaller, and take longer.
+pub const COMPRESSION_LEVEL: i32 = 1;
+/// So much of each block is tried first. It is a few events, and a sixty-fourth of the block.
+pub const COMPRESSION_SAMPLE_BYTES: usize = 4 << 10;
+/// A block or an object stays plain unless it would shrink by one part in this many.
+pub const LEAST_SAVED_SHARE: usize = 8;
+/// Each takes a thread. A transaction's appends may be waiting for the object.
+pub const BLOCKS_COMPRESSED_AT_ONCE: usize = 4;

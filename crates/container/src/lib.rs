@@ -133,6 +133,7 @@ pub struct Container {
     collection_error: Mutex<Option<String>>,
     /// The controller has sent orders urgently since the collector's round began.
     has_urgent_orders: AtomicBool,
+    objects: Arc<read::objects::ObjectReader>,
     read_failures: read::failures::ReadFailures,
     scrubber: scrub::Scrubber,
     object_check: Mutex<ObjectCheck>,
@@ -216,6 +217,7 @@ impl Container {
             inventory: Mutex::default(),
             tiering_error: Mutex::default(),
             collection_error: Mutex::default(),
+            objects: Arc::new(read::objects::ObjectReader::new(&env, storage.clone())),
             read_failures: Default::default(),
             scrubber: scrub::Scrubber::new(env.now()),
             object_check: Mutex::new(object_check),

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_container_state::object::{BLOCK_BYTES, HEADER_BYTES, Header, ObjectName};
+use anabranch_container_state::object::{self, BLOCK_BYTES, Header, ObjectName};
 use anabranch_container_state::object_set::{ObjectId, ObjectSet};
 use anabranch_model::{Error, Result};
 use anabranch_wire::calls::log_server::ScrubReport;
@@ -125,23 +125,22 @@ async fn verify(container: &Container, (stream, number): ObjectId) -> Result<()>
     let name = container.inspect(|state| container.object_name(state, stream, number))?;
     // Most objects are a little larger than the size at which they are put, and should take one request.
     let request_bytes = (container.settings.object_bytes * 5 / 4).next_multiple_of(BLOCK_BYTES);
-    let (mut unchecked, mut offset, mut object_bytes) = (Bytes::new(), 0, u64::MAX);
-    while offset < object_bytes {
-        if unchecked.is_empty() {
-            unchecked = match read(container, &name, offset, request_bytes).await {
-                // It is archived.
-                Err(Error::Unreadable(_)) => return Ok(()),
-                read => read?,
-            };
+    let (mut parts, mut read_bytes, mut object_bytes) = (Vec::new(), 0, u64::MAX);
+    while read_bytes < object_bytes && read_bytes == parts.len() as u64 * request_bytes {
+        let part = match read(container, &name, read_bytes, request_bytes).await {
+            // It is archived.
+            Err(Error::Unreadable(_)) => return Ok(()),
+            read => read?,
+        };
+        if parts.is_empty() {
+            object_bytes = Header::decode(&name, &part).ok_or_else(|| name.damaged(0))?.object_bytes;
         }
-        let block = unchecked.split_to(unchecked.len().min(BLOCK_BYTES as usize));
-        container.bulk_scheduler.wait(block.len() as u64).await;
-        let contents = name.open(offset / BLOCK_BYTES, &block)?;
-        if offset == 0 {
-            let header = contents.get(..HEADER_BYTES as usize).and_then(|it| Header::decode(&name, it));
-            object_bytes = header.ok_or_else(|| name.damaged(0))?.object_bytes;
-        }
-        offset += block.len() as u64;
+        read_bytes += part.len() as u64;
+        parts.push(part);
+    }
+    let whole = if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() };
+    for checked_bytes in object::verify(name, &whole)? {
+        container.bulk_scheduler.wait(checked_bytes?).await;
     }
     Ok(())
 }

@@ -33,6 +33,8 @@ pub struct Settings {
     /// A stream is tiered when it has this much in the log, or has had anything there for `tier_after`.
     pub object_bytes: u64,
     pub tier_after: Duration,
+    /// Whether new objects are compressed, if their events allow. Both kinds are always read.
+    pub compresses_objects: bool,
     /// How many objects a container uploads at once, unless they are small or the storage is prompt.
     pub uploads: usize,
     /// A segment's index is paged out in pages of at least this many extents.
@@ -76,6 +78,7 @@ impl Default for Settings {
             bulk_window_bytes: 1 << 20,
             object_bytes: 16 << 20,
             tier_after: Duration::from_secs(10),
+            compresses_objects: true,
             uploads: 2,
             page_extents: 256,
             cache_for: Duration::from_secs(15),

@@ -150,6 +150,12 @@ pub(crate) const MAX_READ_AHEAD_BYTES: u64 = 32 << 20;
 pub(crate) const READ_AHEAD_LASTS: Duration = Duration::from_secs(2);
 /// Consecutive blocks share a request. S3 sends so many in about a third of the time that it takes to begin.
 pub(crate) const BLOCKS_PER_FETCH: usize = 4;
+/// A compressed block's place is guessed to within one part in this many. The blocks of one kind of event differ by less.
+pub(crate) const GUESS_MARGIN_SHARE: u64 = 32;
+/// The guess goes by the nearest of so many objects on each side that has more than one block.
+pub(crate) const NEIGHBOURS_ASKED: usize = 16;
+/// So many objects' layouts are remembered, which takes about 3 MB, and covers 130 GB of events.
+pub(crate) const LAYOUTS_KEPT: usize = 8192;
 /// A request that hangs keeps its turn, and one of the storage's. So three objects of which every read hangs leave some.
 pub(crate) const FETCHES_PER_OBJECT: usize = BLOCK_FETCHES / 4;
 /// A read that has waited so long for one object gives up its turn. That is fifty times what S3 takes.

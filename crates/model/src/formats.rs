@@ -17,7 +17,7 @@ pub const LOG_ENTRIES: Format = Format::new("log-entries", "log entries", 1);
 pub const CONTROLLER_LOG: Format = Format::new("controller-log", "the controller's log", 14);
 pub const CONTAINER_LOG: Format = Format::new("container-log", "a container's log", 9);
 /// Their names, blocks, events and index pages.
-pub const OBJECTS: Format = Format::new("objects", "long-term objects", 5);
+pub const OBJECTS: Format = Format::new("objects", "long-term objects", 6);
 /// Every file in a log server's folder, but for a keeper's.
 pub const JOURNAL: Format = Format::new("journal", "a log server's journal", 2);
 /// The two files in a log server's folder in which it keeps logs' records.

@@ -51,6 +51,9 @@ pub trait Platform: Send + Sync + 'static {
     fn spawn_ahead(&self, task: BoxFuture<'static, ()>) {
         self.spawn(task);
     }
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        work();
+    }
     fn thread(&self) -> usize {
         threads::index()
     }
@@ -257,6 +260,14 @@ impl Env {
         let (task, run) = Task::wrap(work);
         self.platform.spawn_ahead(run);
         task
+    }
+
+    /// Does a long computation on a thread that runs no tasks, so that it delays none. Callers bound how many they have
+    /// under way. The simulator does it on the spot.
+    pub async fn offload<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (task, run) = Task::wrap(async move { work() });
+        self.platform.offload(Box::new(move || _ = futures::FutureExt::now_or_never(run)));
+        task.await
     }
 
     /// Good for identities and jitter, but not for secrets.

@@ -46,6 +46,10 @@ impl Platform for Isolated {
         self.machine.spawn(task);
     }
 
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        self.machine.offload(work);
+    }
+
     fn random(&self) -> u64 {
         self.machine.random()
     }

@@ -149,6 +149,10 @@ impl Platform for Real {
         }
     }
 
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        self.runtime.spawn_blocking(work);
+    }
+
     fn threads(&self) -> usize {
         self.threads.as_ref().map_or(1, |(threads, _)| threads.all.len())
     }

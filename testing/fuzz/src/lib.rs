@@ -7,6 +7,7 @@
 mod backups;
 mod caller;
 mod clients;
+mod compressed_objects;
 mod datagrams;
 mod dice;
 mod encrypted_datagrams;
@@ -35,6 +36,7 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("backups", backups::files),
     ("batches", journal::batches),
     ("client-calls", clients::calls),
+    ("compressed-objects", compressed_objects::tables_and_frames),
     ("datagrams", datagrams::datagrams),
     ("encrypted-datagrams", encrypted_datagrams::encrypted_datagrams),
     ("file-store-calls", servers::file_store_calls),

@@ -9,15 +9,21 @@ use crate::{Dice, SECOND};
 
 const EVENTS: u8 = 12;
 
-pub fn blocks_and_pages(mut dice: Dice) {
+pub fn blocks_and_pages(dice: Dice) {
+    spoil_and_read(Dice(dice.0), false, 40);
+    spoil_and_read(dice, true, 300_000);
+}
+
+fn spoil_and_read(mut dice: Dice, compresses: bool, bytes: usize) {
     World::run(0, async |world| {
         let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
         (tuning.host.tier_after, tuning.host.page_extents) = (SECOND / 10, 2);
+        tuning.host.compresses_objects = compresses;
         let deployment = Deployment::start(&world, tuning).await;
         let client = deployment.client().await;
         let stream = deployment.finish("a creation", client.create_stream("a", 1, Default::default())).await;
         for number in 0..EVENTS {
-            let write = async { stream.writer().write("key", [number; 40]).await?.await };
+            let write = async { stream.writer().write("key", vec![number; bytes]).await?.await };
             deployment.finish("a write", write).await;
             world.sleep(SECOND / 2).await;
         }
@@ -34,7 +40,10 @@ pub fn blocks_and_pages(mut dice: Dice) {
         match world.env().timeout(60 * SECOND, read_all(&stream)).await.expect("the reader hangs") {
             Ok(events) => {
                 assert!(
-                    events.iter().map(|it| it.event.payload().to_vec()).eq((0..EVENTS).map(|it| [it; 40]))
+                    events
+                        .iter()
+                        .map(|it| it.event.payload().to_vec())
+                        .eq((0..EVENTS).map(|it| vec![it; bytes]))
                 );
                 assert!(world.count("index_page_read") > 0);
             }

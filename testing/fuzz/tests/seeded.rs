@@ -84,6 +84,11 @@ fn no_damage_to_objects_reaches_a_reader() {
 }
 
 #[test]
+fn no_compressed_object_is_misread_or_takes_more_memory_than_a_block() {
+    attack("compressed-objects", 1000);
+}
+
+#[test]
 fn no_event_token_or_record_is_misread() {
     attack("values", 20_000);
 }

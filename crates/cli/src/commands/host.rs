@@ -49,6 +49,10 @@ pub struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     tier_after: Option<Duration>,
 
+    /// Store new objects uncompressed. That saves CPU if the storage compresses by itself
+    #[arg(long)]
+    no_compression: bool,
+
     /// How much each container reads back from long-term storage in a second, to look for damage. By default, 4MB. With 0
     /// it reads nothing back
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
@@ -95,6 +99,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         gather: settings.gather.unwrap_or(defaults.gather),
         relay_gather: settings.gather.unwrap_or(defaults.relay_gather),
         tier_after: settings.tier_after.unwrap_or(defaults.tier_after),
+        compresses_objects: !settings.no_compression,
         scrub_bytes_per_second: settings.scrub_rate.unwrap_or(defaults.scrub_bytes_per_second),
         scrub_interval: settings.scrub_interval.unwrap_or(defaults.scrub_interval),
         marks_for: settings.marks_for.unwrap_or(defaults.marks_for),

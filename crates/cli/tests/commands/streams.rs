@@ -41,7 +41,9 @@ fn commands_that_configure_different_things_at_once_all_have_their_way() {
 fn describe_gives_the_size_of_the_streams_files_in_long_term_storage() {
     let mut shell = Shell::with_streams(&[]);
     shell.run("stream create s --segments 1");
-    shell.pipe(format!("{}\n", "x".repeat(99_999)).repeat(300), "write s");
+    let mut rng = fastrand::Rng::with_seed(0);
+    let text = (1..=30_000_000).map(|at| if at % 100_000 == 0 { '\n' } else { rng.alphanumeric() });
+    shell.pipe(String::from_iter(text), "write s");
     let folder = shell.node(Role::FileStore, 0).folder.clone();
     let agreed = || {
         let mut files = Site::files(&folder)?;

@@ -4,9 +4,11 @@
 //! can be written whole with every backup.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::ops::Range;
 
 use anabranch_model::{Checksum, ContainerId, Lsn, Offset, Result, SegmentId, StreamId, Timestamp, codec};
+use anabranch_platform::Env;
 use anabranch_wire::calls::backup::{CopiedEvents, TailDigest};
 use anabranch_wire::calls::events::Stretch;
 use bytes::Bytes;
@@ -14,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::has_gone_back;
 use super::objects::{BackupObject, Uploader};
-use crate::object::{Draft, Header, Object};
+use crate::object::{Draft, Object};
 use crate::tuning::{BACKUP_PAGE_EXTENTS, BACKUP_STRETCHES, BACKUP_TAIL_BYTES};
 use crate::{
     Archived, Holder, MakerNumber, ObjectNumber, State, TieringQueue, UNKNOWN_TIME, due_for_paging, page_of,
@@ -144,8 +146,9 @@ impl StreamCopy {
     }
 
     /// The object counts from now on, so this copy may be saved only once it has been stored.
-    pub fn add_object(
+    pub async fn add_object(
         &mut self,
+        env: &Env,
         (container, stream): (ContainerId, StreamId),
         uploader: Uploader,
         mut parts: Vec<Copied>,
@@ -166,13 +169,13 @@ impl StreamCopy {
         self.segments.values_mut().for_each(|it| it.page_out(object, at, &mut pages));
 
         let name = BackupObject { container, stream, number: object.0, uploader };
-        let header = Header::new(u64::from(at) + pages.len() as u64, self.bytes_before, Lsn(0));
-        let mut draft = Draft::new(name.name(), header);
+        let mut draft = Draft::new(name.name(), true);
         parts.into_iter().for_each(|it| draft.add(&it.bytes));
         draft.add(&pages);
+        let Object { header, parts, checksums, .. } =
+            draft.finish(env, Lsn(0), ready(self.bytes_before)).await;
         (self.next_object, self.bytes_before) = (object.0 + 1, header.end());
-        let Object { blocks, checksums } = draft.finish();
-        NewObject { name, blocks, checksums }
+        NewObject { name, blocks: parts, checksums }
     }
 
     /// The state must have the segments.

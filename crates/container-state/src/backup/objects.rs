@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::object::CLUSTER_FOLDER_PREFIX;
-use crate::object::{BLOCK_BYTES, HEADER_BYTES, Header, ObjectName, is_cut_short};
+use crate::object::{HEADER_BYTES, Header, ObjectName, is_cut_short, verify};
 use crate::{Maker, MakerNumber, ObjectNumber};
 
 /// One run of `anabranch backup`. It stands where a container's objects name their maker, so no two runs share a name.
@@ -72,15 +72,15 @@ impl BackupObject {
     /// Fails unless these are all its bytes, and every block is intact.
     pub fn verify(self, bytes: &Bytes) -> Result<()> {
         let name = self.name();
-        let header = bytes.get(..HEADER_BYTES as usize).and_then(|it| Header::decode(&name, it));
-        if header.is_none_or(|it| it.object_bytes != bytes.len() as u64) {
+        if Header::decode(&name, bytes).is_none_or(|it| it.object_bytes != bytes.len() as u64) {
             return Err(Error::Damaged(format!("{name} is cut short, or its header is not intact")));
         }
-        let mut blocks = bytes.chunks(BLOCK_BYTES as usize).zip(0..);
-        blocks.try_for_each(|(block, index)| match name.open(index, &bytes.slice_ref(block)) {
-            Err(Error::Damaged(_)) => Err(Error::Damaged(format!("block {index} of {name} is not intact"))),
-            opened => opened.map(drop),
-        })
+        let damaged = |index: usize, error| match error {
+            Error::Damaged(_) => Error::Damaged(format!("block {index} of {name} is not intact")),
+            error => error,
+        };
+        let blocks = verify(name, bytes).map_err(|error| damaged(0, error))?;
+        blocks.enumerate().try_for_each(|(index, it)| it.map(drop).map_err(|error| damaged(index, error)))
     }
 }
 

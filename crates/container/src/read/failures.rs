@@ -12,7 +12,6 @@ use anabranch_model::{Error, Result, StreamId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::BLOCK_BYTES;
 use crate::Container;
 use crate::tuning::{READ_FAILURE_CHECK_INTERVAL, READ_FAILURE_LOG_INTERVAL, READ_FAILURE_SHOWN_FOR};
 
@@ -82,7 +81,5 @@ pub(crate) async fn retry_failed_block(container: Arc<Container>) {
 
 async fn check_block(container: &Container, (stream, object, index): Block) -> Result<()> {
     let name = container.inspect(|state| container.object_name(state, stream, object))?;
-    let stored =
-        container.storage.get(&name.to_string(), index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES).await?;
-    name.open(index, &stored).map(drop)
+    container.objects.read(name, index..index + 1).await?.swap_remove(0).map(drop)
 }

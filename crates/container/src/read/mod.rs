@@ -9,6 +9,7 @@ pub mod fetch;
 mod find_commit;
 mod find_time;
 pub mod object_turns;
+pub mod objects;
 pub mod read_ahead;
 pub mod reader_lines;
 pub mod select;
@@ -382,7 +383,11 @@ impl Container {
         for (index, within) in blocks_of(at, bytes) {
             let id = BlockId { stream, object, index };
             let block = self.cache.lock().block_to_fetch(id, BLOCK_BYTES, self.env.now());
-            add(block.get_or_try_init(|| self.fetch_block(id)).await?.slice(within));
+            let contents = block.get_or_try_init(|| self.fetch_block(id)).await?;
+            if contents.len() < within.end {
+                return Err(self.inspect(|state| self.object_name(state, stream, object))?.damaged(index));
+            }
+            add(contents.slice(within));
         }
         Ok(())
     }
@@ -403,29 +408,22 @@ impl Container {
             Err(error) => return vec![Err(error); count as usize],
         };
         // The storage goes on with a request whose caller has left, so that keeps its turns.
-        let (storage, (answer, answered)) = (self.storage.clone(), oneshot::channel());
+        let (objects, (answer, answered)) = (self.objects.clone(), oneshot::channel());
         let get = async move {
             let _turns = turns;
-            answer
-                .send(
-                    storage.get(&name.to_string(), first * BLOCK_BYTES..(first + count) * BLOCK_BYTES).await,
-                )
-                .ok();
+            answer.send(objects.read(name, first..first + count).await).ok();
         };
         self.env.spawn(get).detach();
-        let mut all = answered.await.unwrap_or(Err(Error::NotOwner(self.id)));
+        let all = answered.await.unwrap_or(Err(Error::NotOwner(self.id)));
         if let Err(Error::NotFound(_)) = all {
             self.note_missing(vec![(stream, object)]);
         }
-        let open = |index| {
+        let all = all.unwrap_or_else(|error| vec![Err(error); count as usize]);
+        for (index, block) in (first..).zip(&all) {
             self.env.count("block_fetched");
-            let block = all.as_mut().map_err(|error| error.clone());
-            let block =
-                block.and_then(|rest| name.open(index, &rest.split_to(rest.len().min(BLOCK_BYTES as usize))));
             self.read_failures.record((stream, object, index), block.as_ref().err(), self.env.now());
-            block
-        };
-        (first..first + count).map(open).collect()
+        }
+        all
     }
 
     pub(super) fn object_name(

@@ -22,14 +22,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_container_state::object::{BLOCK_BYTES, Draft, Header, Object, ObjectName, contents};
+use anabranch_container_state::object::{BLOCK_BYTES, Draft, Layout, Object, ObjectName};
 use anabranch_container_state::{DataLocation, Located, ObjectNumber, Plan, SMALLEST_PAGE, State, Tiered};
 use anabranch_ledger::Progress;
-use anabranch_model::{ClientId, Lsn, Resource, Result, StreamId};
+use anabranch_model::{ClientId, Error, Lsn, Resource, Result, StreamId};
 use anabranch_platform::{Backoff, Env, Task};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{OptionFuture, join};
+use tokio::sync::oneshot;
 
 use self::uploads::Uploads;
 use super::Container;
@@ -45,8 +46,8 @@ use crate::tuning::{
 struct Cursor {
     /// The next entry and object to plan.
     next: (Lsn, ObjectNumber),
-    /// The size of the objects that this owner has planned.
-    planned_bytes: u32,
+    /// The size of the objects that this owner has planned, which is known once the last has been compressed.
+    planned_bytes: Option<oneshot::Receiver<u32>>,
     /// An upload with pages of the index is not recorded yet.
     is_paging: bool,
     /// Its next object is due now, with all of the index that can be paged out.
@@ -60,7 +61,7 @@ struct Cursor {
 impl Cursor {
     fn at(next: (Lsn, ObjectNumber), env: &Env) -> Self {
         let earliness = MOST_EARLINESS * env.random_fraction();
-        Self { next, planned_bytes: 0, is_paging: false, must_page: false, waiting_since: None, earliness }
+        Self { next, planned_bytes: None, is_paging: false, must_page: false, waiting_since: None, earliness }
     }
 }
 
@@ -69,7 +70,31 @@ struct Ingredients {
     plan: Plan,
     /// Events that bypass the log.
     held: Vec<Bytes>,
-    header: Header,
+    /// For the header.
+    position: Lsn,
+    sizes: SizeChain,
+}
+
+/// Passes the size of a stream's objects so far from each upload to the next, whose header needs it.
+#[derive(Default)]
+struct SizeChain {
+    before: Option<oneshot::Receiver<u32>>,
+    after: Option<oneshot::Sender<u32>>,
+}
+
+impl SizeChain {
+    fn follow(last: &mut Option<oneshot::Receiver<u32>>) -> Self {
+        let (after, next) = oneshot::channel();
+        Self { before: last.replace(next), after: Some(after) }
+    }
+
+    /// An earlier upload gives up only if the stream is gone, and then so does this one.
+    async fn finish(self, draft: Draft, env: &Env, position: Lsn) -> Object {
+        let before = OptionFuture::from(self.before).map(|it| it.and_then(|it| it.ok()).unwrap_or(0));
+        let object = draft.finish(env, position, before).await;
+        self.after.map(|next| next.send(object.header.end()));
+        object
+    }
 }
 
 impl Ingredients {
@@ -83,6 +108,7 @@ struct Uploaded {
     tiered: Tiered,
     /// For the cache, unless too many are waiting.
     blocks: Vec<Bytes>,
+    layout: Option<Layout>,
     /// Ends once it may be recorded.
     listing: Task,
     took: Duration,
@@ -121,18 +147,19 @@ pub(super) async fn tier(container: Arc<Container>) {
         tokio::select! {
             biased;
             Some(()) = OptionFuture::from(listed) => {
-                let Uploaded { tiered, blocks, took, ended, .. } = uploaded.pop_front().expect("it was waited for");
+                let Uploaded { tiered, blocks, layout, took, ended, .. } = uploaded.pop_front().expect("it was waited for");
                 cursors.entry(tiered.stream).and_modify(|cursor: &mut Cursor| cursor.is_paging &= !tiered.has_pages());
-                record(&container, tiered, &blocks, took + (env.now() - ended));
+                record(&container, tiered, blocks, layout, took + (env.now() - ended));
             }
-            ((tiered, mut blocks, put), took) = uploads.next() => {
+            ((tiered, object, put), took) = uploads.next() => {
+                let (mut blocks, layout) = object.map(|it| (it.contents, Some(it.layout))).unwrap_or_default();
                 let kept_bytes: usize = uploaded.iter().flat_map(|it| &it.blocks).map(Bytes::len).sum();
                 if kept_bytes as u64 >= settings.object_bytes {
                     blocks = Vec::new();
                 }
                 let listing = put.map(|(name, began)| listings::list(container.clone(), name, began));
                 let listing = env.spawn(OptionFuture::from(listing).map(drop));
-                uploaded.push_back(Uploaded { tiered, blocks, listing, took, ended: env.now() });
+                uploaded.push_back(Uploaded { tiered, blocks, layout, listing, took, ended: env.now() });
             }
             () = container.held.notified() => {}
             _ = progress.changed(), if is_idle => {}
@@ -188,15 +215,10 @@ fn plan_next(
     let held = core.bypass.place(stream, object, held_at, object_bytes * 3 / 2);
     let next_object = ObjectNumber(object.0 + u64::from(plan.record.object.is_some()));
     let is_paging = cursor.is_paging || plan.record.has_pages();
-    let held_bytes: usize = held.iter().map(Bytes::len).sum();
-    let header = Header::new(
-        plan.event_bytes + (plan.pages.len() + held_bytes) as u64,
-        cursor.planned_bytes,
-        log.acknowledged,
-    );
-    let planned_bytes = if plan.record.object.is_some() { header.end() } else { cursor.planned_bytes };
+    let mut planned_bytes = cursor.planned_bytes.take();
+    let sizes = plan.record.object.map(|_| SizeChain::follow(&mut planned_bytes)).unwrap_or_default();
     *cursor = Cursor { is_paging, planned_bytes, ..Cursor::at((entries.end, next_object), &container.env) };
-    Some(Ingredients { plan, held, header })
+    Some(Ingredients { plan, held, position: log.acknowledged, sizes })
 }
 
 /// The streams that should have an object made now, each with the entries that it would take, and its turn.
@@ -243,17 +265,17 @@ fn due(
     })
 }
 
-/// Tries until the object is durable, or its stream is gone. Gives its record, its blocks, and when its put began.
+/// Tries until the object is durable, or its stream is gone. Gives its record, the object, and when its put began.
 async fn upload(
     container: Arc<Container>,
-    Ingredients { plan, mut held, header }: Ingredients,
-) -> (Tiered, Vec<Bytes>, Option<(ObjectName, Instant)>) {
+    Ingredients { plan, mut held, position, mut sizes }: Ingredients,
+) -> (Tiered, Option<Object>, Option<(ObjectName, Instant)>) {
     let stream = plan.record.stream;
-    let Some((number, maker)) = plan.record.object else { return (plan.record, Vec::new(), None) };
+    let Some((number, maker)) = plan.record.object else { return (plan.record, None, None) };
     let maker = container.inspect(|state| container.makers.get(state, maker));
     let name = ObjectName { container: container.id, stream, number, maker };
     let mut backoff = Backoff::new(POLL_INTERVAL, LONGEST_STORAGE_RETRY_PAUSE);
-    let (mut object, mut may_put) = (Object::default(), container.may_put.subscribe());
+    let (mut object, mut may_put) = (None, container.may_put.subscribe());
     let is_wanted = || container.inspect(|state| state.shelves().contains_key(&stream));
     let mut stored = None;
     while is_wanted() {
@@ -265,17 +287,24 @@ async fn upload(
                 .claim
                 .await_unopposed(|| container.inspect(|state| container.makers.has_resumed(state)))
                 .await?;
-            if object.blocks.is_empty() {
-                object = assemble(&container, &plan, &held, Draft::new(name, header)).await?;
-                held.clear();
-            }
-            put(&container, name, &object).await
+            let object = match &mut object {
+                Some(object) => object,
+                none => {
+                    let draft = Draft::new(name, container.settings.compresses_objects);
+                    let draft = assemble(&container, &plan, &held, draft).await?;
+                    held.clear();
+                    none.insert(std::mem::take(&mut sizes).finish(draft, &container.env, position).await)
+                }
+            };
+            Ok::<_, Error>((put(&container, name, object).await?, object.header))
         };
         match attempt.await {
-            Ok(began) => {
+            Ok((began, header)) => {
                 stored = Some((name, began));
-                let bytes = object.blocks.iter().map(|block| block.len() as u64).sum();
-                container.inventory.lock().note_upload(name, bytes);
+                if header.is_compressed {
+                    container.env.count("object_compressed");
+                }
+                container.inventory.lock().note_upload(name, header.object_bytes);
                 break;
             }
             // Only its stream's deletion lets the log be truncated past a plan that has not been recorded.
@@ -289,7 +318,7 @@ async fn upload(
         backoff.wait(&container.env).await;
     }
     *container.tiering_error.lock() = None;
-    (plan.record, object.blocks, stored)
+    (plan.record, object, stored)
 }
 
 /// The log is truncated on the strength of this, so the object must have gone where the container's others are.
@@ -300,7 +329,7 @@ async fn put(container: &Container, name: ObjectName, object: &Object) -> Result
     }
     container.require_no_objection()?;
     let checked = container.env.now();
-    container.storage.put_with_checksums(&name.to_string(), object.blocks.clone(), &object.checksums).await?;
+    container.storage.put_with_checksums(&name.to_string(), object.parts.clone(), &object.checksums).await?;
     // A put that took long may have waited while the storage was replaced.
     if is_checked && (container.env.now() - checked > SPOT_CHECK_LASTS || !*container.may_put.borrow()) {
         container.look_before_put(name.stream).await?;
@@ -311,7 +340,7 @@ async fn put(container: &Container, name: ObjectName, object: &Object) -> Result
 }
 
 /// Takes a turn for each block's worth of work.
-async fn assemble(container: &Container, plan: &Plan, held: &[Bytes], mut draft: Draft) -> Result<Object> {
+async fn assemble(container: &Container, plan: &Plan, held: &[Bytes], mut draft: Draft) -> Result<Draft> {
     let mut bytes_since_turn = 0;
     let mut worked_on = async |bytes: usize| {
         bytes_since_turn += bytes as u64;
@@ -349,18 +378,19 @@ async fn assemble(container: &Container, plan: &Plan, held: &[Bytes], mut draft:
         draft.add(bytes);
         worked_on(bytes.len()).await;
     }
-    Ok(draft.finish())
+    Ok(draft)
 }
 
-fn record(container: &Container, tiered: Tiered, blocks: &[Bytes], took: Duration) {
+fn record(container: &Container, tiered: Tiered, blocks: Vec<Bytes>, layout: Option<Layout>, took: Duration) {
     if tiered.has_pages() {
         container.env.count("index_paged_out");
     }
     if let Some((object, _)) = tiered.object {
         container.env.count("object_tiered");
+        layout.into_iter().for_each(|layout| container.objects.note_layout((tiered.stream, object), layout));
         let (mut cache, now) = (container.cache.lock(), container.env.now());
-        for (block, index) in blocks.iter().zip(0..) {
-            cache.add_block(BlockId { stream: tiered.stream, object, index }, contents(block), now);
+        for (block, index) in blocks.into_iter().zip(0..) {
+            cache.add_block(BlockId { stream: tiered.stream, object, index }, block, now);
         }
     }
     let object = tiered.object.map(|(number, _)| (tiered.stream, number));

@@ -21,7 +21,8 @@ pub struct Tuning {
 }
 
 impl Default for Tuning {
-    /// Three of everything, with the settings of production.
+    /// Three of everything, with the settings of production but for compression. Tests fill their events with one repeated
+    /// byte, so sizes and caps on the storage's bandwidth would mean nothing with it. Drawn settings mostly have it.
     fn default() -> Self {
         let believe_after = LogSettings::default().believe_after;
         Self {
@@ -35,7 +36,7 @@ impl Default for Tuning {
             },
             hosts: 3,
             file_stores: 1,
-            host: Default::default(),
+            host: anabranch_host::Settings { compresses_objects: false, ..Default::default() },
             controller: Default::default(),
             kafka_memory_bytes: None,
         }
@@ -82,7 +83,8 @@ fn draw_host(log: &LogSettings, rng: &mut Rng) -> anabranch_host::Settings {
     };
     // In half of all runs, each of a call's merges is a step of its own.
     let pieces_per_step = if drawn.rpc_timeout.as_secs() == 0 { 1 } else { drawn.pieces_per_step };
-    anabranch_host::Settings { pieces_per_step, ..drawn }
+    let compresses_objects = !drawn.gather.is_zero();
+    anabranch_host::Settings { pieces_per_step, compresses_objects, ..drawn }
 }
 
 fn draw_controller(log: &LogSettings, rng: &mut Rng) -> anabranch_controller::Settings {

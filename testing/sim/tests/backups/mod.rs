@@ -38,8 +38,11 @@ async fn start(world: &World) -> (Arc<Deployment>, Client, Stream, Target) {
     (site, client, stream, target)
 }
 
+/// One event that does not compress.
 async fn write(stream: &Stream, bytes: usize) {
-    stream.writer().write("key", vec![7; bytes]).await.unwrap().await.unwrap();
+    let mut payload = vec![0; bytes];
+    fastrand::Rng::with_seed(7).fill(&mut payload);
+    stream.writer().write("key", payload).await.unwrap().await.unwrap();
 }
 
 /// Gives how many bytes it has copied.

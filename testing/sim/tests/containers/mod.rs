@@ -1,6 +1,7 @@
 //! What a container owes to commits and to writers, while something else is in trouble.
 
 mod checked_appends;
+mod compression;
 mod failing_uploads;
 mod full_window;
 mod growing_index;

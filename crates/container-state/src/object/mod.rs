@@ -1,18 +1,26 @@
 //! A long-term object's name and layout.
 //!
 //! ```text
-//! name:   container-C/stream-S/NUMBER-MAKER_NONCE, and .atPLACE if it is pinned
-//! block:  contents | version u8 | checksum u32
-//! header: magic [u8; 4] | the object's size u32 | bytes put before u32 | log position u64 | checksum u32
+//! name:       container-C/stream-S/NUMBER-MAKER_NONCE, and .atPLACE if it is pinned
+//! plain:      block ...
+//! compressed: header | table | block ... | [padding u8] | table again
+//! block:      contents, or a zstd frame of them | version u8 | checksum u32
+//! header:     magic [u8; 4] | the object's size u32 | bytes put before u32 | log position u64 | checksum u32
 //! ```
 //!
-//! Every block but the last is [`BLOCK_BYTES`] long, so any can be fetched and checked alone. The checksum also covers
-//! the object's name and the block's place, so right bytes in the wrong place are damage too. The first block's contents
-//! begin with the header, which shows whether the object has been cut short (`sizes`).
+//! An object's payload is cut into blocks of equal contents, so any can be fetched and checked alone. A plain object's
+//! blocks are [`BLOCK_BYTES`] apart, and the first one's contents begin with the header. A compressed object has zeros
+//! there, and a [`Table`] says where its blocks are. So an index points into both kinds in the same way.
 //!
-//! No object is a whole number of sectors long, as a file is whose copying was interrupted. So a listing shows those.
+//! A checksum also covers the object's name and the block's number, so right bytes in the wrong place are damage too.
+//! The header shows whether the object has been cut short (`sizes`). No object is a whole number of sectors long, as a
+//! file is whose copying was interrupted. So a listing shows those.
 //!
 //! An object whose name has no nonce is in the oldest format. Its header is as long, with two sizes of 64 bits and no position.
+
+mod compression;
+mod draft;
+mod layout;
 
 use std::fmt;
 use std::ops::Range;
@@ -20,6 +28,8 @@ use std::ops::Range;
 use anabranch_model::{Checksum, ContainerId, Error, Lsn, Result, StreamId, formats};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
+pub use self::draft::{Draft, Object};
+pub use self::layout::{HEAD_BYTES, Layout, Table, verify};
 use super::object_set::ObjectId;
 use crate::{Maker, ObjectNumber, Series, State};
 
@@ -28,11 +38,15 @@ pub const CLUSTER_FOLDER_PREFIX: &str = "cluster-";
 pub const BLOCK_BYTES: u64 = 256 << 10;
 pub const HEADER_BYTES: u64 = 24;
 /// No text begins like this.
-const MAGIC: &[u8] = b"\xffANB";
+const PLAIN_MAGIC: &[u8] = b"\xffANB";
+const COMPRESSED_MAGIC: &[u8] = b"\xffANZ";
 const TRAILER_BYTES: usize = 5;
 const CONTENT_BYTES: u64 = BLOCK_BYTES - TRAILER_BYTES as u64;
 const SECTOR_BYTES: u64 = 512;
+/// A block ends with the version of the format that introduced its kind.
 const VERSION_WITHOUT_NONCES: u8 = 4;
+const VERSION_PLAIN: u8 = 5;
+const VERSION_COMPRESSED: u8 = 6;
 
 /// It carries its maker, so neither a replaced owner nor a copy of the cluster can overwrite an object that counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,8 +81,8 @@ impl ObjectName {
         recorded.is_some_and(|number| state.makers().get(number) == self.maker)
     }
 
-    fn version(&self) -> u8 {
-        self.maker.nonce.map_or(VERSION_WITHOUT_NONCES, |_| formats::OBJECTS.version)
+    fn plain_version(&self) -> u8 {
+        self.maker.nonce.map_or(VERSION_WITHOUT_NONCES, |_| VERSION_PLAIN)
     }
 
     pub fn parse(container: ContainerId, name: &str) -> Option<Self> {
@@ -86,26 +100,35 @@ impl ObjectName {
         Checksum::of_parts([place.as_flattened(), nonce.as_slice().as_flattened(), block])
     }
 
-    /// Adds the trailer to a block's contents.
-    pub fn seal(&self, index: u64, mut block: BytesMut) -> Bytes {
-        block.put_u8(self.version());
+    /// Adds the trailer to a block.
+    fn seal(&self, index: u64, mut block: BytesMut, version: u8) -> Bytes {
+        block.put_u8(version);
         block.put_u32_le(self.checksum(index, &block).0);
         block.freeze()
     }
 
-    /// Gives a block's contents, if it is intact.
-    pub fn open(&self, index: u64, block: &Bytes) -> Result<Bytes> {
+    /// Checks a block as it is stored.
+    pub fn open(&self, index: u64, block: &Bytes) -> Result<Opened> {
         let intact = block
             .split_last_chunk()
             .filter(|(rest, sum)| self.checksum(index, rest).0 == u32::from_le_bytes(**sum));
         match intact.and_then(|(rest, _)| rest.last()) {
-            Some(&found) if found == self.version() => Ok(contents(block)),
+            Some(&found) if found == self.plain_version() => Ok(Opened::Plain(without_trailer(block))),
+            Some(&VERSION_COMPRESSED) => Ok(Opened::Compressed(without_trailer(block))),
             Some(&found) => Err(Error::WrongVersion {
                 what: self.to_string(),
                 found: found.into(),
-                supported: self.version().into(),
+                supported: formats::OBJECTS.version.into(),
             }),
             None => Err(self.damaged(index)),
+        }
+    }
+
+    /// A block's contents. It never takes more memory than a full block does, whatever a frame claims.
+    pub fn contents(&self, index: u64, block: Opened) -> Result<Bytes> {
+        match block {
+            Opened::Plain(contents) => Ok(contents),
+            Opened::Compressed(frame) => compression::decompress(&frame).ok_or_else(|| self.damaged(index)),
         }
     }
 
@@ -122,8 +145,17 @@ impl fmt::Display for ObjectName {
     }
 }
 
+/// A block whose checksum is right.
+#[derive(Clone, Debug)]
+pub enum Opened {
+    Plain(Bytes),
+    Compressed(Bytes),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
+    pub is_compressed: bool,
+    /// As it is stored.
     pub object_bytes: u64,
     /// The size of all the objects that the same owner has made for the stream before this one. It wraps around.
     pub bytes_before: u32,
@@ -132,21 +164,13 @@ pub struct Header {
 }
 
 impl Header {
-    /// For an object that holds so many bytes of events and pages.
-    pub fn new(payload_bytes: u64, bytes_before: u32, position: Lsn) -> Self {
-        let content_bytes = HEADER_BYTES + payload_bytes;
-        let with_trailers = |bytes: u64| bytes + bytes.div_ceil(CONTENT_BYTES) * TRAILER_BYTES as u64;
-        let padding_bytes = u64::from(is_cut_short(with_trailers(content_bytes)));
-        Self { object_bytes: with_trailers(content_bytes + padding_bytes), bytes_before, position }
-    }
-
     /// The next object's `bytes_before`.
     pub fn end(&self) -> u32 {
         self.bytes_before.wrapping_add(self.object_bytes as u32)
     }
 
     fn encode(&self, name: &ObjectName) -> Vec<u8> {
-        let mut encoded = MAGIC.to_vec();
+        let mut encoded = if self.is_compressed { COMPRESSED_MAGIC } else { PLAIN_MAGIC }.to_vec();
         assert!(name.maker.nonce.is_some(), "the oldest format is only read");
         encoded.put_u32_le(self.object_bytes.try_into().expect("places in an object have 32 bits"));
         encoded.put_u32_le(self.bytes_before);
@@ -155,21 +179,27 @@ impl Header {
         encoded
     }
 
-    pub fn decode(name: &ObjectName, encoded: &[u8]) -> Option<Self> {
-        let (covered, checksum) = encoded.split_last_chunk()?;
+    /// `start` is any number of an object's first bytes.
+    pub fn decode(name: &ObjectName, start: &[u8]) -> Option<Self> {
+        let (covered, checksum) = start.get(..HEADER_BYTES as usize)?.split_last_chunk()?;
         let is_intact = name.checksum(u64::MAX, covered).0 == u32::from_le_bytes(*checksum);
+        let is_compressed = covered.starts_with(COMPRESSED_MAGIC);
         let mut fields =
-            covered.strip_prefix(MAGIC).filter(|_| is_intact && encoded.len() as u64 == HEADER_BYTES)?;
+            covered.get(PLAIN_MAGIC.len()..).filter(|_| is_intact && begins_like_an_object(covered))?;
         let (object_bytes, bytes_before, position) = match name.maker.nonce {
             Some(_) => (fields.get_u32_le().into(), fields.get_u32_le(), fields.get_u64_le()),
             None => (fields.get_u64_le(), fields.get_u64_le() as u32, 0),
         };
-        Some(Self { object_bytes, bytes_before, position: Lsn(position) })
+        Some(Self { is_compressed, object_bytes, bytes_before, position: Lsn(position) })
     }
 }
 
 pub fn begins_like_an_object(start: &[u8]) -> bool {
-    start.iter().zip(MAGIC).all(|(found, expected)| found == expected)
+    [PLAIN_MAGIC, COMPRESSED_MAGIC].iter().any(|magic| start.iter().zip(*magic).all(|(a, b)| a == b))
+}
+
+pub fn begins_like_a_plain_object(start: &[u8]) -> bool {
+    start.starts_with(PLAIN_MAGIC)
 }
 
 /// Whether an object of this size cannot be whole. Only its header shows one that was cut short within a sector.
@@ -177,7 +207,7 @@ pub fn is_cut_short(bytes: u64) -> bool {
     bytes.is_multiple_of(SECTOR_BYTES)
 }
 
-pub fn contents(block: &Bytes) -> Bytes {
+fn without_trailer(block: &Bytes) -> Bytes {
     block.slice(..block.len() - TRAILER_BYTES)
 }
 
@@ -188,62 +218,4 @@ pub fn blocks_of(at: u64, bytes: u64) -> impl Iterator<Item = (u64, Range<usize>
         let base = index * CONTENT_BYTES;
         (index, (at.max(base) - base) as usize..(at + bytes - base).min(CONTENT_BYTES) as usize)
     })
-}
-
-/// An object's blocks, and the checksum of each as a whole.
-#[derive(Clone, Default)]
-pub struct Object {
-    pub blocks: Vec<Bytes>,
-    pub checksums: Vec<Checksum>,
-}
-
-/// An object that is being put together. Each block is checksummed as soon as it is full, while the CPU still has it.
-pub struct Draft {
-    name: ObjectName,
-    header: Header,
-    sealed: Object,
-    /// Never full.
-    open: BytesMut,
-}
-
-impl Draft {
-    pub fn new(name: ObjectName, header: Header) -> Self {
-        let mut draft = Self { name, header, sealed: Object::default(), open: BytesMut::new() };
-        draft.add(&header.encode(&name));
-        draft
-    }
-
-    pub fn add(&mut self, mut bytes: &[u8]) {
-        while !bytes.is_empty() {
-            self.open.reserve(BLOCK_BYTES as usize - self.open.len());
-            let (part, rest) = bytes.split_at(bytes.len().min(CONTENT_BYTES as usize - self.open.len()));
-            self.open.extend_from_slice(part);
-            if self.open.len() as u64 == CONTENT_BYTES {
-                let full = std::mem::take(&mut self.open);
-                self.seal(full);
-            }
-            bytes = rest;
-        }
-    }
-
-    pub fn finish(mut self) -> Object {
-        if self.open.is_empty() || is_cut_short((self.open.len() + TRAILER_BYTES) as u64) {
-            self.add(&[0]);
-        }
-        if !self.open.is_empty() {
-            // A small object may stay in the cache, where only its length counts.
-            let mut fitted = BytesMut::with_capacity(self.open.len() + TRAILER_BYTES);
-            fitted.extend_from_slice(&self.open);
-            self.seal(fitted);
-        }
-        let bytes: usize = self.sealed.blocks.iter().map(Bytes::len).sum();
-        assert_eq!(bytes as u64, self.header.object_bytes, "an object is as long as its header says");
-        self.sealed
-    }
-
-    fn seal(&mut self, contents: BytesMut) {
-        let block = self.name.seal(self.sealed.blocks.len() as u64, contents);
-        self.sealed.checksums.push(Checksum::of(&block));
-        self.sealed.blocks.push(block);
-    }
 }

@@ -1,0 +1,12 @@
+# Tests that compression changed
+
+Many tests fill their events with one repeated byte, which now takes almost no room.
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| All that use the simulator's `Tuning::default()` | Their hosts do not compress | They run exactly as before. With compression, their sizes and their caps on the storage's bandwidth would bind nothing. Two thirds of the drawn settings compress, and no draw was added, so storms keep their seeds. `containers/compression.rs` has objects of many blocks |
+| The simulated tests of backups | `write` gives random bytes of the same length | A backup always compresses. A location that was meant to be full had room, and a slow link had little to carry |
+| `describe_gives_the_size_of_the_streams_files_in_long_term_storage` | Random letters in place of `x`, of the same length | It expects megabytes. It now checks the size of compressed objects |
+| The fuzz target `objects` | It runs a second time, with large compressed events | The first run is the old one |
+| `tests/objects.rs` and the fingerprint of objects | They follow `Draft`'s new interface | The same assertions. The samples of a plain object are those of version 5 |
+| The mutants `upload-not-counted` and `bypass-before-its-object` | They quote the new code | The second now strikes every object that has no logged events |
