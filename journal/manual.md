@@ -3,7 +3,7 @@
 ## The problem
 
 `docs/` had 83,900 words in 28 pages of one folder. A model that read them as a new user met sentences that only their author could follow. The promises were stated twice, the runbook was one list of 49 sections, and the pages of figures mixed releases and told of past runs.
-The aim was 45,000 words, with nothing lost that still holds. **That is missed:** there are 56,100, by `wc -w`, and another 6,100 have moved beside the tests and the benchmark.
+The aim was 45,000 words, with nothing lost that still holds. **That is missed:** there are 56,300, by `wc -w`, and another 6,100 have moved beside the tests and the benchmark.
 
 ## Where each page went
 
