@@ -49,6 +49,8 @@ pub const SEARCH_PAUSE_TIMEOUTS: (u32, u32) = (2, 16);
 pub const FORMER_HOSTS: usize = 8;
 /// Latencies and routes older than this are checked again before they are relied on.
 pub const STALE_AFTER: Duration = Duration::from_secs(30);
+/// A connection to an owner is closed between one and two of these after its last call. Stages commit far more often.
+pub const UNUSED_CONNECTION_KEPT_FOR: Duration = Duration::from_secs(60);
 /// A congested network stretches the timeout by at most this, since reconnecting would only add to the congestion.
 pub const MAX_TIMEOUT_FACTOR: u32 = 8;
 /// Two hosts may be sick at once. So this many may get a watch or a copy of a commit request, or are compared for lateness.

@@ -41,6 +41,8 @@ pub struct Settings {
     pub shed_after: Duration,
     /// A host that is sent less than this is not hot, however idle the others are.
     pub least_hot_bytes_per_s: u64,
+    /// With more hosts than this, streams that only transactions write are given different ones.
+    pub most_shared_hosts: usize,
     /// How often containers hear which transactions have ended.
     pub sweep_interval: Duration,
     /// How long a transaction's outcome can be asked for.
@@ -161,6 +163,7 @@ impl Default for Settings {
             retire_time: Duration::from_secs(120),
             shed_after: Duration::from_secs(30),
             least_hot_bytes_per_s: 2_000_000,
+            most_shared_hosts: 100,
             sweep_interval: Duration::from_secs(1),
             outcome_memory: Duration::from_secs(600),
             retention_interval: Duration::from_secs(5),

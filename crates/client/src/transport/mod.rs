@@ -52,7 +52,7 @@ use tokio::sync::{Notify, watch};
 
 pub use self::store_clock::StoreClock;
 use crate::Settings;
-use crate::tuning::{LATE_AFTER, NEVER, PROBE_INTERVAL, STALE_AFTER};
+use crate::tuning::{LATE_AFTER, NEVER, PROBE_INTERVAL, STALE_AFTER, UNUSED_CONNECTION_KEPT_FOR};
 use any_call::{AnyCall, PendingCall};
 pub use await_reply::Wait;
 pub use backoff::{Resume, Retries, Sent};
@@ -97,6 +97,8 @@ pub struct Hosts {
 struct State {
     routing: Routing,
     peers: FxHashMap<Address, Peer>,
+    /// The hosts that have been called since unused connections were last closed, and when that was.
+    called: (FxHashSet<Address>, Instant),
     clock: StoreClock,
     offline_until: Instant,
     reconnected_at: Instant,
@@ -163,6 +165,15 @@ impl State {
         self.watches.end_on_connection_to(host);
     }
 
+    /// Segments move, so a client would otherwise end up with a connection to every host.
+    fn close_unused(&mut self, now: Instant) {
+        let (called, _) = std::mem::replace(&mut self.called, (FxHashSet::default(), now));
+        let is_unused = |host: &Address, peer: &mut Peer| {
+            !called.contains(host) && peer.is_idle() && !self.routing.is_gateway(host)
+        };
+        self.peers.extract_if(is_unused).for_each(drop);
+    }
+
     fn is_in_use(&self, peer: &Peer) -> bool {
         self.peers.get(peer.address()).is_some_and(|open| open.shares_connection_with(peer))
     }
@@ -222,6 +233,7 @@ impl Hosts {
         let state = State {
             routing: Routing::new(seeds.to_vec()),
             peers: FxHashMap::default(),
+            called: (FxHashSet::default(), now),
             clock: StoreClock::new(env.wall_clock(), now),
             offline_until: now,
             reconnected_at: now,
@@ -425,6 +437,9 @@ impl Hosts {
             _ => state.gateway(&self.env),
         });
         let peer = self.open_peer(&mut state, address);
+        if direct && now >= state.called.1 + UNUSED_CONNECTION_KEPT_FOR {
+            state.close_unused(now);
+        }
         // Nothing else would tell a client without datagrams of a new host.
         let is_stale = container.is_some() && !direct && now >= state.routes_checked_at + STALE_AFTER;
         if is_stale {
@@ -523,6 +538,7 @@ impl Hosts {
     }
 
     fn open_peer(&self, state: &mut State, address: Address) -> Peer {
+        state.called.0.insert(address.clone());
         state.peers.entry(address).or_insert_with_key(|address| self.peer(address)).clone()
     }
 

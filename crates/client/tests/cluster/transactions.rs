@@ -132,3 +132,25 @@ fn a_transaction_may_be_far_larger_than_its_buffer() {
         require_exactly(&read(&stream).await, 0..10_000);
     });
 }
+
+#[test]
+fn connections_to_hosts_that_its_transactions_no_longer_call_are_closed_and_the_others_kept() {
+    run(9, async |cluster| {
+        let (wide, narrow) = (cluster.stream("wide", 12).await, cluster.stream("narrow", 1).await);
+        let (client, node) = (cluster.client("user").await, cluster.world.node("user"));
+        let commit_to = async |stream: &Stream| {
+            let mut transaction = client.begin(SECOND * 60).await.unwrap();
+            add(&mut transaction, &client.stream(stream.name().as_str()).await.unwrap(), 0..300).await;
+            transaction.commit().await.unwrap();
+        };
+        commit_to(&wide).await;
+        let dials = node.sent().dials;
+        for _ in 0..15 {
+            cluster.world.sleep(SECOND * 10).await;
+            commit_to(&narrow).await;
+        }
+        assert_eq!(node.sent().dials, dials);
+        commit_to(&wide).await;
+        assert!(node.sent().dials >= dials + 3, "it kept a connection to every host");
+    });
+}

@@ -1,8 +1,8 @@
 //! Moves segments between containers, by scales that keep their keys.
 //!
 //! A container that is away from its preferred host gets no new segments, because it doubles some other host's load.
-//! Segments move at three times only: into a container that is new or was passed over, out of one that is retired, and
-//! off a host that stays hot. A container whose home is a machine that is reserved for a controller counts as retired,
+//! Segments move at four times only: into a container that is new or was passed over, out of one that is retired, off a
+//! host that stays hot, and onto their stream's subset of the hosts. A container whose home is a machine that is reserved for a controller counts as retired,
 //! and so does one whose home stays far slower than the others.
 
 use std::collections::BTreeSet;
@@ -12,8 +12,8 @@ use anabranch_model::{ContainerId, StreamId};
 use anabranch_wire::calls::health::{Component, Verdict};
 
 use super::Leader;
-use crate::policy::{Containers, HotHosts, Relief, Sampled, Stragglers};
-use crate::state::{PlacementChange, Record, Site};
+use crate::policy::{Containers, HotHosts, Relief, Sampled, Stragglers, Subsets};
+use crate::state::{PlacementChange, Record, Site, Stream};
 
 #[derive(Default)]
 pub struct Balancing {
@@ -21,6 +21,7 @@ pub struct Balancing {
     evened: (Containers, BTreeSet<StreamId>),
     hot_hosts: HotHosts,
     stragglers: Stragglers,
+    subsets: Subsets,
     has_new_relief: bool,
 }
 
@@ -54,8 +55,10 @@ impl Leader {
         containers.iter().copied().filter(|it| !self.hosts.spread.relieved.contains_key(it))
     }
 
-    pub(super) fn containers_for_new_segments(&self) -> Vec<ContainerId> {
-        let Containers { in_use, targets, .. } = self.containers();
+    pub(super) fn containers_for_new_segments(&self, stream: Option<StreamId>) -> Vec<ContainerId> {
+        let all = self.containers();
+        let Containers { in_use, targets, .. } =
+            stream.map(|id| self.balancing.subsets.among(id, &all)).unwrap_or(all);
         if targets.is_empty() { in_use } else { targets }
     }
 
@@ -87,17 +90,52 @@ impl Leader {
         }
     }
 
-    pub(super) fn even_out_load(&mut self) {
-        let (containers, state) = (self.containers(), self.state());
-        let is_due =
-            state.streams.iter().next().is_none() || self.hosts.placer.is_settled(&state.placement, self.now);
-        if !is_due
-            || self.journal.is_full()
-            || self.salvage.is_some()
-            || self.hosts.controllers.machines().is_none()
-        {
+    fn may_rearrange(&self) -> bool {
+        let state = self.state();
+        (state.streams.iter().next().is_none() || self.hosts.placer.is_settled(&state.placement, self.now))
+            && !self.journal.is_full()
+            && self.salvage.is_none()
+            && self.hosts.controllers.machines().is_some()
+    }
+
+    pub(super) fn fit_subsets(&mut self) {
+        let (containers, state, settings) = (self.containers(), self.journal.state(), &self.context.settings);
+        let bytes_per_s = |stream: &Stream| {
+            let sampled =
+                stream.latest.segments.iter().map(|it| self.hosts.meter.reading(it.id).sampled_bytes.0);
+            sampled.sum::<u64>() as f64 / settings.sample_interval.as_secs_f64()
+        };
+        self.balancing.subsets.sample(&state.streams, bytes_per_s);
+        let due = self.balancing.subsets.plan(
+            &state.streams,
+            &state.placement,
+            &containers,
+            settings.most_shared_hosts,
+        );
+        if due.is_empty() || !self.may_rearrange() {
             return;
         }
+        self.start_time_slice();
+        for id in due {
+            let stream = self.journal.state().streams.get(id).expect("it was just listed");
+            let successors = self
+                .hosts
+                .spread
+                .place_afresh(stream, &self.balancing.subsets.among(id, &containers).targets);
+            if !successors.is_empty() && self.require_room_for_successors(id, &successors).is_ok() {
+                self.move_segments(id, successors, "to give the stream its share of the hosts");
+            }
+            if self.is_out_of_time() {
+                break;
+            }
+        }
+    }
+
+    pub(super) fn even_out_load(&mut self) {
+        if !self.may_rearrange() {
+            return;
+        }
+        let (containers, state) = (self.containers(), self.state());
         // A container that is retired or relieved must be given its part again when that ends.
         let in_full_use = BTreeSet::from_iter(self.unrelieved(&containers.in_use));
         let (kept, retired): (Vec<_>, Vec<_>) =
@@ -114,7 +152,11 @@ impl Leader {
         self.start_time_slice();
         for id in self.streams_where(|it| it.may_scale() && !self.balancing.evened.1.contains(&it.id())) {
             let stream = self.journal.state().streams.get(id).expect("it was just listed");
-            let successors = self.hosts.spread.even_out(stream, &containers, &self.hosts.meter);
+            let successors = self.hosts.spread.even_out(
+                stream,
+                &self.balancing.subsets.among(id, &containers),
+                &self.hosts.meter,
+            );
             if !successors.is_empty() {
                 self.move_segments(id, successors, "to spread the stream evenly");
             }

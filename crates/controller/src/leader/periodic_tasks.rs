@@ -89,6 +89,7 @@ impl Leader {
             if settings.max_sick_hosts > 0 {
                 self.find_stragglers();
             }
+            self.fit_subsets();
             self.even_out_load();
             self.shed_load();
         }

@@ -17,7 +17,7 @@ impl Leader {
         if ranges.is_empty() {
             return Ok(None);
         }
-        let (containers, state) = (self.containers_for_new_segments(), self.journal.state());
+        let (containers, state) = (self.containers_for_new_segments(Some(stream)), self.journal.state());
         let successors =
             self.hosts.spread.place(ranges, &state.streams.get(stream)?.latest.segments, &containers)?;
         self.require_room_for_successors(stream, &successors)?;

@@ -90,7 +90,7 @@ impl Leader {
     pub(super) fn place_stream(&mut self, request: &CreateStream) -> Result<Vec<Site>> {
         let ranges = self.state().streams.admit_create(request, &self.context.settings.limits)?;
         self.state().require_room_to_create(request, &self.bounds())?;
-        let sites = self.hosts.spread.place(&ranges, &[], &self.containers_for_new_segments())?;
+        let sites = self.hosts.spread.place(&ranges, &[], &self.containers_for_new_segments(None))?;
         self.state().queues.require_room(
             None,
             sites.iter().map(|site| site.1),

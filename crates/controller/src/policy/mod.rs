@@ -18,6 +18,7 @@ mod quarantine;
 mod segment_placer;
 mod stand_ins;
 mod stragglers;
+mod subsets;
 #[cfg(test)]
 mod tests;
 mod timers;
@@ -38,5 +39,6 @@ pub use pace::Pace;
 pub use quarantine::Quarantine;
 pub use segment_placer::{Containers, SegmentPlacer};
 pub use stragglers::{Relief, Stragglers};
+pub use subsets::Subsets;
 pub use timers::Timers;
 pub use zones::Zones;

@@ -1,6 +1,6 @@
 //! Chooses containers for segments.
 //!
-//! First, each stream is spread evenly, because streams peak at different times. Ties go to the least loaded
+//! First, each stream is spread evenly over [its hosts](super::Subsets), because streams peak at different times. Ties go to the least loaded
 //! container, where a slow host's load counts for more. Neighbouring ranges stay together, so that whoever reads a range of keys talks to few hosts.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use super::{Meter, Relief};
 use crate::state::{Site, Stream, Streams};
 
 /// An idle segment counts as this much load, so that new streams are spread before they have any.
-const IDLE_BYTES_PER_S: f64 = 100e3;
+pub(super) const IDLE_BYTES_PER_S: f64 = 100e3;
 
 #[derive(Default)]
 pub struct SegmentPlacer {
@@ -36,6 +36,18 @@ pub struct Containers {
 }
 
 impl Containers {
+    /// With no targets but those in `subset`, which is in order.
+    pub(super) fn among(&self, subset: &[ContainerId]) -> Self {
+        let within =
+            |all: &[ContainerId]| all.iter().copied().filter(|it| subset.binary_search(it).is_ok()).collect();
+        Self {
+            in_use: self.in_use.clone(),
+            targets: within(&self.targets),
+            lacking: within(&self.lacking),
+            ..*self
+        }
+    }
+
     fn is_retired(&self, container: ContainerId) -> bool {
         self.in_use.binary_search(&container).is_err()
     }
@@ -85,6 +97,14 @@ impl SegmentPlacer {
         }
         chosen.sort_unstable();
         Ok(ranges.iter().copied().zip(chosen).collect())
+    }
+
+    /// The successors, in key order, that would leave a stream spread evenly over `targets`, and nowhere else.
+    pub fn place_afresh(&mut self, stream: &Stream, targets: &[ContainerId]) -> Vec<Site> {
+        let sites = self.place(&stream.ranges(), &[], targets).unwrap_or_default();
+        let moved =
+            sites.into_iter().zip(&stream.latest.segments).filter(|((_, to), it)| *to != it.container);
+        moved.map(|(site, _)| site).collect()
     }
 
     /// Whether [`SegmentPlacer::even_out`] may have something to do.

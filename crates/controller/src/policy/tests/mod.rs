@@ -6,3 +6,4 @@ mod meter;
 mod overload;
 mod segment_placer;
 mod stand_ins;
+mod subsets;

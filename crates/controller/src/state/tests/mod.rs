@@ -29,7 +29,7 @@ use anabranch_wire::calls::control::*;
 use anabranch_wire::calls::orders::{Order, OrdersApplied, Piece};
 use anabranch_wire::voucher::{Voucher, VoucherKey};
 
-use super::{Bounds, Change, Clock, Obstacle, Record, State, Stream, Subject};
+use super::{Bounds, Change, Clock, Obstacle, Record, Site, State, Stream, Subject};
 use crate::Limits;
 
 const CONTAINERS: [ContainerId; 2] = [ContainerId(0), ContainerId(1)];
@@ -62,6 +62,10 @@ impl Default for Story {
 }
 
 impl Story {
+    pub fn without_takeovers() -> Self {
+        Self { skips_takeovers: true, ..Self::default() }
+    }
+
     pub fn apply(&mut self, record: Record) {
         let successor = (!self.skips_takeovers).then(|| {
             let mut successor: State = codec::decode(&codec::encode(&self.state)).unwrap();
@@ -194,7 +198,16 @@ impl Story {
         self.state.streams.named(&name).unwrap().id()
     }
 
-    fn open(&mut self, stream: StreamId) {
+    /// Scales a stream to these successors, in any containers.
+    pub fn rearrange(&mut self, stream: StreamId, successors: Vec<Site>) {
+        for record in [Record::PlanScale { stream, request_id: None, successors }, Record::Scale(stream)] {
+            self.apply(record);
+            let containers = Vec::from_iter(self.state.queues.iter().map(|(container, _)| container));
+            containers.into_iter().for_each(|container| drop(self.obey(container)));
+        }
+    }
+
+    pub fn open(&mut self, stream: StreamId) {
         self.apply(self.state.admit_open(stream).unwrap());
         self.obey_all();
     }
