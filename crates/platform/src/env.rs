@@ -73,6 +73,9 @@ pub trait Platform: Send + Sync + 'static {
     async fn connect(&self, address: &Address) -> io::Result<Socket>;
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>>;
     async fn resolve(&self, address: &Address) -> io::Result<SocketAddr>;
+    fn resolved_since(&self, _address: &Address, _since: Instant) -> Option<SocketAddr> {
+        None
+    }
     fn open_datagram_socket(&self, purpose: DatagramRole<'_>) -> io::Result<Box<dyn DatagramSocket>>;
 }
 
@@ -337,6 +340,11 @@ impl Env {
 
     pub async fn resolve(&self, address: &Address) -> io::Result<SocketAddr> {
         self.platform.resolve(address).await
+    }
+
+    /// What [`Env::resolve`] has given anyone in this process from `since` on, or would give at once.
+    pub fn resolved_since(&self, address: &Address, since: Instant) -> Option<SocketAddr> {
+        self.platform.resolved_since(address, since)
     }
 
     /// No TLS layer covers it, so in a secure cluster whoever opens one must encrypt what it sends.

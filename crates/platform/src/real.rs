@@ -21,7 +21,7 @@ use tokio::runtime::Handle;
 use crate::alarm::Alarms;
 use crate::lazy_timers::{self, LazyTimers};
 use crate::real_datagrams::RealDatagramSocket;
-use crate::resolver::Resolver;
+use crate::resolver::{self, Resolver};
 use crate::threads::{self, Threads};
 use crate::wakefulness::{NAPS, Wakefulness};
 use crate::{
@@ -199,8 +199,12 @@ impl Platform for Real {
     }
 
     async fn resolve(&self, address: &Address) -> io::Result<SocketAddr> {
-        let found = self.resolver.resolve(address).await?.into_iter().min_by_key(SocketAddr::is_ipv6);
+        let found = resolver::for_datagrams(&self.resolver.resolve(address).await?);
         Ok(found.ok_or(io::ErrorKind::AddrNotAvailable)?)
+    }
+
+    fn resolved_since(&self, address: &Address, since: Instant) -> Option<SocketAddr> {
+        self.resolver.resolved_since(address, since)
     }
 
     fn open_datagram_socket(&self, purpose: DatagramRole<'_>) -> io::Result<Box<dyn DatagramSocket>> {

@@ -3,28 +3,36 @@
 //! The C library waits 5 s for a name server that is lost before it asks the next, and callers give up sooner than that.
 //! So a lookup outlives its caller, and its answer is used whenever the next one is late. Each name has at most one lookup
 //! under way, on a thread of its own: lookups neither take the threads that files need, nor wait for them.
+//!
+//! A lookup costs several times as much as a write. So a process also keeps each name's latest answer, for any of its
+//! clients that has no reason to doubt it.
 #![expect(clippy::disallowed_methods, reason = "only the real machine has name servers")]
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use anabranch_model::Address;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 /// Far more than a sound name server takes, and far less than a connection is given.
 const LATE_AFTER: Duration = Duration::from_millis(100);
 
 type LookUp = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
+/// Each with when its lookup began. No one waits for the lock, which a process that has forked may find held for ever.
+type Answers = Arc<RwLock<BTreeMap<String, (SocketAddr, Instant)>>>;
+
+static SYSTEMS_ANSWERS: LazyLock<Answers> = LazyLock::new(Answers::default);
 
 #[derive(Clone)]
 pub struct Resolver {
     look_up: Arc<LookUp>,
+    answers: Answers,
     names: Arc<Mutex<BTreeMap<String, Name>>>,
 }
 
@@ -43,20 +51,31 @@ struct Lookup {
 
 impl Resolver {
     pub fn of_system() -> Self {
-        Self::new(|name| Ok((name, 0).to_socket_addrs()?.collect()))
+        Self {
+            answers: SYSTEMS_ANSWERS.clone(),
+            ..Self::new(|name| Ok((name, 0).to_socket_addrs()?.collect()))
+        }
     }
 
     fn new(look_up: impl Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync + 'static) -> Self {
-        Self { look_up: Arc::new(look_up), names: Arc::default() }
+        Self { look_up: Arc::new(look_up), answers: Answers::default(), names: Arc::default() }
+    }
+
+    /// What a lookup that began no earlier than `since` has found, if that is still the name's latest answer.
+    pub fn resolved_since(&self, address: &Address, since: Instant) -> Option<SocketAddr> {
+        address.as_str().parse().ok().or_else(|| {
+            let (name, port) = name_and_port(address)?;
+            let &(mut found, began) = self.answers.try_read()?.get(name)?;
+            found.set_port(port);
+            (began >= since).then_some(found)
+        })
     }
 
     pub async fn resolve(&self, address: &Address) -> io::Result<Vec<SocketAddr>> {
         if let Ok(numeric) = address.as_str().parse() {
             return Ok(vec![numeric]);
         }
-        let parts =
-            address.as_str().rsplit_once(':').and_then(|(name, port)| Some((name, port.parse().ok()?)));
-        let (name, port) = parts.ok_or(io::ErrorKind::InvalidInput)?;
+        let (name, port) = name_and_port(address).ok_or(io::ErrorKind::InvalidInput)?;
         let mut found = self.find(name).await?;
         found.iter_mut().for_each(|it| it.set_port(port));
         Ok(found)
@@ -78,14 +97,30 @@ impl Resolver {
     }
 
     fn start(&self, name: String) -> io::Result<Lookup> {
-        let (Self { look_up, names }, (sender, answer)) = (self.clone(), oneshot::channel());
+        let (Self { look_up, answers, names }, (sender, answer)) = (self.clone(), oneshot::channel());
+        let began = Instant::now();
         std::thread::Builder::new().name("name-lookup".into()).spawn(move || {
             let found = look_up(&name).map_err(Arc::new);
+            if let Some(mut answers) = answers.try_write() {
+                match found.as_ref().ok().and_then(|all| for_datagrams(all)) {
+                    Some(found) => answers.insert(name.clone(), (found, began)),
+                    None => answers.remove(&name),
+                };
+            }
             names.lock().insert(name, Name { last_found: found.clone().ok(), under_way: None });
             sender.send(found).ok();
         })?;
-        Ok(Lookup { late_at: Instant::now() + LATE_AFTER, answer: answer.shared() })
+        Ok(Lookup { late_at: began + LATE_AFTER, answer: answer.shared() })
     }
+}
+
+fn name_and_port(address: &Address) -> Option<(&str, u16)> {
+    address.as_str().rsplit_once(':').and_then(|(name, port)| Some((name, port.parse().ok()?)))
+}
+
+/// A connection tries each address in turn, but a datagram can go to only one.
+pub(crate) fn for_datagrams(found: &[SocketAddr]) -> Option<SocketAddr> {
+    found.iter().copied().min_by_key(SocketAddr::is_ipv6)
 }
 
 #[cfg(test)]
@@ -149,6 +184,24 @@ mod tests {
         rig.answer_late(Some(1)).await;
         rig.answer_late(None).await;
         assert!(tokio::time::timeout(2 * LATE_AFTER, rig.0.find("node.test")).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn the_latest_answer_serves_those_who_have_not_doubted_it_since() {
+        let (rig, address, before) = (Rig::new(), "node.test:7400".parse().unwrap(), Instant::now());
+        assert_eq!(rig.0.resolved_since(&address, before), None);
+        rig.answer_late(Some(1)).await;
+        assert_eq!(rig.0.resolved_since(&address, before), Some(at(1, 7400)[0]));
+        assert_eq!(rig.0.resolved_since(&address, Instant::now()), None);
+        rig.answer_late(None).await;
+        assert_eq!(rig.0.resolved_since(&address, before), None);
+    }
+
+    #[tokio::test]
+    async fn a_process_shares_its_answers() {
+        let (address, before) = ("localhost:7400".parse().unwrap(), Instant::now());
+        Resolver::of_system().resolve(&address).await.unwrap();
+        assert!(Resolver::of_system().resolved_since(&address, before).unwrap().ip().is_loopback());
     }
 
     #[tokio::test]

@@ -70,10 +70,16 @@ pub struct DatagramClient {
     /// Of the protocol.
     version: AtomicU8,
     awaited: Awaited,
-    /// Each with when it was looked up.
-    endpoints: Mutex<FxHashMap<Address, (SocketAddr, Instant)>>,
+    endpoints: Mutex<Endpoints>,
     /// Opened for the first datagram, with the task that empties it.
     udp: Mutex<Option<(Arc<dyn DatagramSocket>, Task)>>,
+}
+
+struct Endpoints {
+    /// Each with a time from which it is known to have been right.
+    known: FxHashMap<Address, (SocketAddr, Instant)>,
+    /// When a host was last suspected of having moved. Whatever the process has looked up since will do.
+    doubted_at: Instant,
 }
 
 /// Which datagram, and to whom.
@@ -122,7 +128,8 @@ impl Expected {
 
 impl DatagramClient {
     pub fn new(env: &Env) -> Self {
-        let (awaited, endpoints, udp) = Default::default();
+        let (awaited, udp) = Default::default();
+        let endpoints = Mutex::new(Endpoints { known: FxHashMap::default(), doubted_at: env.now() });
         let version = Protocol::of_this_build().version_at(env.level().build.level).into();
         Self { env: env.clone(), encryption: Encryption::new(env), version, awaited, endpoints, udp }
     }
@@ -156,7 +163,7 @@ impl DatagramClient {
     /// Sends a write whose answer needs no future. With `None` nothing was sent, and the callback is never made.
     pub fn send_with_callback(&self, bytes: &[u8], callback: Callback) -> Option<()> {
         let (host, buffer) = (&callback.datagram.host, &mut [0; MAX_DATAGRAM_BYTES]);
-        let (to, _) = *self.endpoints.lock().get(host)?;
+        let to = self.known_endpoint(host)?;
         let bytes = &Datagram::in_version(self.version.load(Relaxed), bytes)?;
         let packet = self.encryption.encrypt(host, bytes, buffer)?;
         let open = self.udp.lock();
@@ -191,7 +198,7 @@ impl DatagramClient {
 
     /// `None` if it cannot be sent, or not before the host's address has been looked up.
     pub fn send_now(&self, env: &Env, bytes: &[u8], host: &Address) -> Option<()> {
-        let (to, _) = *self.endpoints.lock().get(host)?;
+        let to = self.known_endpoint(host)?;
         self.send_to(env, bytes, host, to)
     }
 
@@ -207,7 +214,7 @@ impl DatagramClient {
         self.awaited.lock().silences.on_enquiry(&about.host, env.now());
         let enquiry = Datagram::Enquiry(about.id).encode(&[]).expect("an enquiry is small");
         self.send(env, &enquiry, about).await;
-        let known = self.endpoints.lock().get(&about.host).copied();
+        let known = self.endpoints.lock().known.get(&about.host).copied();
         if let Some((old, _)) = known.filter(|(_, at)| env.now() >= *at + ADDRESS_TRUSTED_FOR)
             && self.look_up(env, &about.host).await.is_some_and(|found| found != old)
         {
@@ -229,8 +236,17 @@ impl DatagramClient {
         self.awaited.lock().silences.asked_again(host)
     }
 
+    /// A terminal's first write to each of a large cluster's hosts would otherwise wait for a lookup.
+    fn known_endpoint(&self, host: &Address) -> Option<SocketAddr> {
+        let Endpoints { known, doubted_at } = &mut *self.endpoints.lock();
+        known.get(host).map(|(found, _)| *found).or_else(|| {
+            let found = self.env.resolved_since(host, *doubted_at);
+            found.inspect(|&found| _ = known.insert(host.clone(), (found, *doubted_at)))
+        })
+    }
+
     async fn endpoint(&self, env: &Env, host: &Address) -> Option<SocketAddr> {
-        if let Some(&(known, _)) = self.endpoints.lock().get(host) {
+        if let Some(known) = self.known_endpoint(host) {
             return Some(known);
         }
         self.look_up(env, host).await
@@ -238,7 +254,7 @@ impl DatagramClient {
 
     async fn look_up(&self, env: &Env, host: &Address) -> Option<SocketAddr> {
         let found = env.resolve(host).await.ok()?;
-        self.endpoints.lock().insert(host.clone(), (found, env.now()));
+        self.endpoints.lock().known.insert(host.clone(), (found, env.now()));
         Some(found)
     }
 
@@ -257,7 +273,9 @@ impl DatagramClient {
 
     /// A host that has been silent, or has restarted, may have another IP address by now.
     pub fn look_up_again(&self, host: &Address) {
-        self.endpoints.lock().remove(host);
+        let mut endpoints = self.endpoints.lock();
+        endpoints.known.remove(host);
+        endpoints.doubted_at = self.env.now();
     }
 
     /// Loses every answer that is on its way.
