@@ -291,7 +291,15 @@ fn log_server(
         async move {
             let listener = env.listen(&settings.address).await.expect("the port is free");
             let error = anabranch_log_server::run(&env, disk, registry, listener, settings).await;
-            if world.count("fault_registry_diverged") > 0 {
+            // A member that has diverged may have an earlier mark, or another boot's.
+            let blames_the_registry = [
+                "the registry is older than the cluster",
+                "from another history",
+                "another process has started as",
+            ]
+            .iter()
+            .any(|words| error.to_string().contains(words));
+            if world.count("fault_registry_diverged") > 0 && blames_the_registry {
                 return env.count("log_server_stopped_by_a_diverged_registry");
             }
             if restarts.excuses(node.name(), &error) {

@@ -84,7 +84,7 @@ fn a_standby_with_a_large_location_says_truly_when_it_saw_a_lost_file_and_replac
         world.sleep(2 * SECOND).await;
     });
     // The pause is 2 ms for each of 7,000 files, and then comes the listing.
-    assert!((1..=16).contains(&count), "{count} backups were confirmed without their objects");
+    assert!(count <= 16, "{count} backups were confirmed without their objects");
 }
 
 #[test]

@@ -79,9 +79,15 @@ fn no_log_is_taken_from_its_owner_when_the_log_servers_lose_power_and_one_stays_
         let logs = (0..3).map(|it| LogId::Container(ContainerId(it)));
         let owners = async || futures::future::join_all(logs.clone().map(|log| owner_of(&rig, log))).await;
         let (before, cluster) = (owners().await, &rig.deployment.cluster);
+        let (_, leaders_epoch) = owner_of(&rig, LogId::Controller).await;
         leave_a_log_server_off(&rig, &[]).await;
         world.sleep(60 * SECOND).await;
         assert_eq!(owners().await, before);
+        let (_, epoch) = owner_of(&rig, LogId::Controller).await;
+        assert!(
+            epoch <= leaders_epoch + 1,
+            "the controller's log went from epoch {leaders_epoch} to {epoch}"
+        );
         cluster.declare_lost(&cluster.log_servers[0]).await.unwrap();
         require_progress(&rig).await.unwrap();
     });

@@ -173,6 +173,25 @@ fn a_declaration_still_counts_after_a_power_cut() {
     });
 }
 
+/// The keepers have had no chance to drop the server, so only the declaration lets them do without it.
+#[test]
+fn a_declaration_from_before_a_restart_counts_once_it_is_repeated() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let (cluster, lost, restarted) = (&scene.cluster, scene.server(0), scene.server(1));
+        append(&scene.own(&scene.client("owner").await, 1).await, "first").await;
+        lost.lose_for_good();
+        restarted.lose_power();
+        cluster.declare_lost(lost).await.unwrap();
+        scene.server(2).lose_power();
+        [restarted, scene.server(2)].iter().for_each(|it| it.start());
+        let successor = scene.client("successor").await;
+        scene.require_wait_for_keepers(&successor, 2, &[lost]).await;
+        cluster.declare_lost(lost).await.unwrap();
+        assert_eq!(contents(&scene.own(&successor, 3).await).await, ["first"]);
+    });
+}
+
 /// Whether the log takes entries on other servers. Only the last is never sent to the old ones.
 async fn goes_on(world: &World, log: Log) -> bool {
     let appends = async {

@@ -354,7 +354,8 @@ fn a_log_that_had_three_copies_does_not_go_back_in_a_read_only_cluster_with_five
                 others.iter().for_each(|server| server.start());
             };
             let (taken, ()) = futures::join!(scene.take_over(&client, 2, 60 * SECOND), start_others);
-            assert!(taken.is_err(), "it has gone back, with {copies} copies");
+            let why = taken.err().unwrap_or_else(|| panic!("it has gone back, with {copies} copies"));
+            assert!(why.contains("too few of its keepers"), "with {copies} copies: {why}");
         });
     }
 }
