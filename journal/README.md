@@ -184,4 +184,5 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [kafka-transactions](kafka-transactions.md): both of Kafka's protocols on shadows, and what keeps Streams' state true through a rebalance.
 - [testing-kafka](testing-kafka.md): an independent test of groups, transactions and compacted topics, through faults and restores.
 - [stand-ins](stand-ins.md): failover that is decided in advance, and told to clients in a few bytes.
+- [testing-losses](testing-losses.md): an independent attempt to break keepers, locks, scrubbing and rights, and a run of the older reproductions.
 - [testing-hosts](testing-hosts.md): an independent attempt to break shards, stand-ins and objects written in place, on real processes.

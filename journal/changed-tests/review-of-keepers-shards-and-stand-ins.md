@@ -74,3 +74,18 @@ Scores from before and after that commit compare only if both stores are run und
 | `a_log_that_had_three_copies…with_five` | Any failure to take over passes, and nothing shows that the 21 entries can be saved. | Require the wait's reason, and an offline backup of them. |
 | The hole with no acknowledged entry before it | It is left to a unit test, as the account says. | A case with a bare log. |
 | The two tests of overwritten files | They ask for a scrub, where the server had to notice at a census. | The old promise. |
+
+## Remedies that have been applied since
+
+No one else has checked these yet. The other remedies above are still to do.
+
+| test | now |
+| --- | --- |
+| `upgrade::*` | [They run with the default too](upgrades-with-two-containers.md). |
+| A declaration after a restart | `a_declaration_from_before_a_restart_counts_once_it_is_repeated` requires the wait, and then a takeover after a second declaration. |
+| `two_servers_on_one_machine_are_not_both_keepers` | The mutant `keepers-share-a-machine` names the unit test of the choice of keepers. |
+| `no_log_is_taken_from_its_owner…` | The controller's log may gain one epoch at most. |
+| A log server that stops after the registry has diverged | Only three errors are excused: an older registry, another history, and another process of its name. Seed 92 of the storm has the third. |
+| `a_log_that_had_three_copies…with_five` | It requires the wait's reason. That is a lack of keepers, so the test no longer reaches the check of a log that has gone back. It still takes no offline backup. |
+| `a_standby_with_a_large_location…` | It allows 0 to 16 backups without their objects, where it demanded at least one. |
+| `scripts/bench-ceiling` | It fails if no rate passes. |
