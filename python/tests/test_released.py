@@ -54,7 +54,7 @@ def command(*words: str) -> str:
 
 @contextmanager
 def deployed(folder: str, from_backup: str | None = None) -> Iterator[anabranch.Client]:
-    """Takes the runbook's steps, and kills the nodes at the end. Hosts have their defaults, unlike in `up`."""
+    """Takes the runbook's steps, and kills the nodes at the end. Hosts have the defaults, unlike in `up`."""
     command("certs", f"{folder}/certs", "127.0.0.1")
     certs = f"--certs={folder}/certs/127.0.0.1"
     with ExitStack() as nodes:
