@@ -66,7 +66,7 @@ The same seeds then passed all 300 runs, twelve at once.
 | scenario, at seed 2240 and a third of the load | without security | with it |
 | --- | --- | --- |
 | `total-power-cuts` | passed: 9 faults, 507,856 events | passed: 9 faults, 580,092 events |
-| `lost-zones` | passed: 16 faults, 947,233 events | **failed before its first fault.** One joining worker made no progress for 120 s, and the stages ended "right but unfinished". No event was wrong. The load average was about 170, which is the likely cause |
+| `lost-zones` | passed: 16 faults, 947,233 events | **failed before its first fault.** One joining worker made no progress for 120 s, and the stages ended "right but unfinished". No event was wrong. The load average was about 170, which is the likely cause. One identical run, with less beside it, passed: 16 faults, 505,754 events |
 
 ## Attempts to break the rules
 
