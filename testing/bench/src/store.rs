@@ -3,6 +3,7 @@
 //! This is the only module that names the client. Workloads, events, histories, the checker and the report know nothing
 //! of it.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 pub use anabranch_client::{
@@ -23,6 +24,8 @@ use crate::workload::{Mode, Workload};
 /// Longer than any run.
 const NEVER: Duration = Duration::from_secs(1 << 20);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A status asks every node, so a large cluster is looked at less often.
+const HOSTS_PER_LOOK: u32 = 10;
 
 /// What a client needs to connect.
 #[derive(Clone)]
@@ -43,14 +46,18 @@ pub async fn create_token(client: &Client) -> Result<Secret> {
     client.create_token(Principal { client: "bench".parse()?, grants }).await
 }
 
-/// Segments are placed as they are created, so every host must be there first.
+/// Segments are placed as they are created, so every host must have come first. Among many, some host is nearly always
+/// sick for a while, so they need not all serve at one moment.
 pub async fn wait_for_hosts(client: &Client, workload: &Workload) -> Result<()> {
-    let serving =
-        |status: Status| status.hosts.iter().filter(|host| host.up && !host.containers.is_empty()).count();
-    while serving(client.status().await?) < workload.hosts as usize {
-        tokio::time::sleep(LOOK_EVERY).await;
+    let mut have_served = BTreeSet::new();
+    loop {
+        let hosts = client.status().await?.hosts.into_iter();
+        have_served.extend(hosts.filter(|it| it.up && !it.containers.is_empty()).map(|it| it.name));
+        if have_served.len() >= workload.hosts as usize {
+            return Ok(());
+        }
+        tokio::time::sleep(LOOK_EVERY * workload.hosts.div_ceil(HOSTS_PER_LOOK)).await;
     }
-    Ok(())
 }
 
 pub async fn create(client: &Client, workload: &Workload, stream: u32) -> Result<Stream> {
