@@ -23,6 +23,10 @@ pub const RESEND_FACTOR: u32 = 4;
 /// The member in use is kept if it answers within twice the quickest one's time, and this. A move restarts every watch.
 pub const STAY_MARGIN: Duration = Duration::from_millis(50);
 
+/// A process leaves the member in its own zone only if that has not served for this long, which outlasts an election. A move
+/// has it read all its records again, and hundreds of moves would swamp etcd just as a lost zone's takeovers need it.
+pub const HOME_PATIENCE: Duration = Duration::from_secs(1);
+
 /// After a search that has found nothing better, the next waits this long, and then twice as long each time.
 pub const SEARCH_PAUSE: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(4));
 

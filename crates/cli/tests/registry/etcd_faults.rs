@@ -82,6 +82,42 @@ async fn a_process_uses_the_member_in_its_zone_whenever_that_serves() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_process_keeps_the_member_in_its_zone_while_that_is_slow_and_leaves_it_if_it_stays_silent() {
+    const SLOW_FOR: Duration = Duration::from_millis(400);
+    const PATIENCE: Duration = Duration::from_secs(1);
+    let test = async |deployment: &mut Deployment| {
+        let env = &deployment.env.clone();
+        let location: Location = Etcd::location_of(&deployment.cluster().addresses(), 3).parse().unwrap();
+        let (backend, home) = loop {
+            let home = (deployment.cluster().leader().unwrap() + 1) % Etcd::MEMBERS;
+            let backend = location.backend_from(env, format!("zone-{home}").parse().ok().as_ref());
+            set(env, &*backend, "key", Some("before")).await;
+            while backend.begun_incarnations().len() < Etcd::MEMBERS
+                || backend.serving_incarnation().await.unwrap() != Some(backend.begun_incarnations()[home])
+            {
+                env.sleep(Duration::from_millis(100)).await;
+            }
+            let (session, began) = (backend.session(), env.now());
+            deployment.cluster().member(home).freeze().unwrap();
+            tokio::join!(settle(env, || backend.get("key")), async {
+                env.sleep(SLOW_FOR).await;
+                deployment.cluster().member(home).resume().unwrap();
+            });
+            // A machine that was too slow for this try shows nothing either way.
+            if env.now() < began + PATIENCE {
+                assert_eq!(backend.session(), session);
+                break (backend, home);
+            }
+        };
+        let session = backend.session();
+        deployment.cluster().member(home).freeze().unwrap();
+        set(env, &*backend, "key", Some("after")).await;
+        assert_ne!(backend.session(), session);
+    };
+    Deployment::etcd().within_reason(test).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_member_without_a_quorum_answers_no_reads_and_ends_its_watches() {
     let test = async |deployment: &mut Deployment| {
         let (env, backend) = (&deployment.env.clone(), &*deployment.connect());

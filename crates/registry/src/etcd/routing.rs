@@ -5,7 +5,7 @@
 //! many requests that has waiting. The member in use is kept unless another is clearly quicker.
 //!
 //! A process prefers the member in its own zone, if it knows which that is. The loss of another zone then costs it only etcd's
-//! election, and no search, session or watch.
+//! election, and no session or watch. All members are slow during an election or a rush of takeovers, so it is patient with that one.
 //!
 //! A process that names members as they advertise themselves also connects to those that it was not told of. So a member
 //! that is replaced at a new address counts without a restart of every node.
@@ -28,8 +28,8 @@ use super::identity::Identity;
 use super::messages::{Range, Txn, TxnReply};
 use super::state::{Member, State};
 use crate::tuning::{
-    FOREIGN_RECHECK, KEEP_ALIVE, LATE_AFTER, MEMBER_PROBE_WAIT, RECOUNT_INTERVAL, RECOUNT_PAUSE,
-    REQUEST_TIMEOUT, SEARCH_PAUSE, STAY_MARGIN, retry_pause,
+    FOREIGN_RECHECK, HOME_PATIENCE, KEEP_ALIVE, LATE_AFTER, MEMBER_PROBE_WAIT, RECOUNT_INTERVAL,
+    RECOUNT_PAUSE, REQUEST_TIMEOUT, SEARCH_PAUSE, STAY_MARGIN, retry_pause,
 };
 use crate::{Incarnation, MemberId, Membership, RegistryFault, RegistryFaultKind, Session};
 
@@ -436,7 +436,18 @@ impl Router {
         route
     }
 
+    /// A process that uses its own zone's member asks the others only once that has failed, or has had [`HOME_PATIENCE`].
+    async fn await_turn(&self, member: usize) {
+        let in_use = self.state.borrow().route.clone();
+        let Some(home) = in_use.filter(|it| Some(it.member) == self.home && it.member != member) else {
+            return;
+        };
+        let has_failed = self.wait_for(|it| (!it.is_usable(home.member, &home.connection)).then_some(()));
+        self.env.timeout(HOME_PATIENCE, has_failed).await;
+    }
+
     async fn await_answer(&self, member: usize) -> Answer {
+        self.await_turn(member).await;
         let began = self.env.now();
         loop {
             let find = |it: &State| Some((it.usable(member)?.clone(), it.members[member].identity.clone()?));
