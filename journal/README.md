@@ -16,6 +16,8 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [ledger-model](ledger-model.md): what a model of that protocol found.
 - [keepers](keepers.md): why a few log servers hold each log's record, and what that costs.
 - [etcd-election](etcd-election.md): why etcd's election is short, and why takeovers still wait for it.
+- [etcd-at-scale](etcd-at-scale.md): why 150 hosts swamped etcd, and what a lost zone still asks of it.
+- [where-the-time-goes](where-the-time-goes.md): twice the peak on 30 and 150 separate hosts, phase by phase.
 - [journal-layout](journal-layout.md): how a log server lays out its disk.
 - [looking-for-damage](looking-for-damage.md): reading journals and objects back, and why an offline backup replaces `salvage`.
 - [room](room.md): one rule for what may enter a log that is filling up.
