@@ -184,6 +184,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [kafka-listener](kafka-listener.md): serving Kafka's clients from streams that split and merge, with offsets found by counting.
 - [kafka-groups](kafka-groups.md): the coordinators' log, consumer groups, SASL, and compacting batches of records.
 - [kafka-transactions](kafka-transactions.md): both of Kafka's protocols on shadows, and what keeps Streams' state true through a rebalance.
+- [kafka-offsets](kafka-offsets.md): why each commit of offsets asks the controller, for a topic that is made again and for a backup.
 - [testing-kafka](testing-kafka.md): an independent test of groups, transactions and compacted topics, through faults and restores.
 - [stand-ins](stand-ins.md): failover that is decided in advance, and told to clients in a few bytes.
 - [testing-losses](testing-losses.md): an independent attempt to break keepers, locks, scrubbing and rights, and a run of the older reproductions.

@@ -33,7 +33,7 @@ A tenure here ends more often than a Kafka broker fails, so there is one rule: n
 
 A member's session is suspended only while a request of its own waits on an open connection. A JoinGroup can wait for minutes, so its bytes are copied, and its room among the requests is given back first.
 
-An offset records its topic's id. Deleting a topic then needs no message to 32 coordinators, and a later topic of the same name starts afresh. The price is a small window, which is among the known issues.
+An offset records its topic's id. Deleting a topic then needs no message to 32 coordinators, and a later topic of the same name starts afresh. [A later entry](kafka-offsets.md) closed the window that this left.
 
 Offsets are kept for 30 days and not Kafka's seven, since topics here keep everything by default.
 

@@ -1,7 +1,7 @@
 # An independent test of Kafka's groups, transactions and compacted topics
 
 A model that wrote none of this code listed the promises of [kafka.md](../docs/guides/kafka.md) and [kafka-transactions.md](../docs/guides/kafka-transactions.md), read the code, and tried to break them.
-It used debug programs of bdb8d3f5, three hosts on two cores, confluent-kafka 2.17, and a small client of its own. The scripts are in [kafka-tests.patch](unfinished/README.md).
+It used debug programs of bdb8d3f5, three hosts on two cores, confluent-kafka 2.17, and a small client of its own. The scripts are `journal/unfinished/kafka-tests.patch` in commit 441d3de7. The cases that failed are tests now.
 
 | promise | what was tried | result |
 | --- | --- | --- |

@@ -1,7 +1,5 @@
 # Bug 2083: librdkafka's producers get a fatal error when their topic is made again
 
-It is open, and was shown on real processes. Nothing that was acknowledged is lost.
-
 ## How it shows
 
 An idempotent or a transactional producer has written to a topic, which is then deleted and made again. Its next write or commit fails for good, even 5 s later and with no transaction open in between.
@@ -15,6 +13,12 @@ These come from reading.
 - `Cached::recent` gives a view of any age. So a listener's first answer for the new topic is `UNKNOWN_TOPIC_OR_PARTITION`, as was seen after 5 s.
 - `FailedBatches` takes the retry of that batch for one behind it, and calls it out of order.
 
-## Reproduction
+## Fix
 
-`meetings.py` and `made_again.py` in [kafka-tests.patch](../unfinished/README.md).
+- A transactional id's sequence numbers are kept under the topic's name, as its producer keeps them.
+- A listener drops its view of a topic as soon as a partition's reader finds it deleted. A partition that is not being read is probed before it is added to a transaction.
+- Only a failed batch with sequence 0 makes those behind it out of order. An idempotent producer is therefore told that it is unknown, and begins a new epoch.
+
+## Tests
+
+Those of producers in `testing/sim/tests/kafka/made_again.rs`, and `test_quick_producers_go_on_when_their_topic_is_made_again`

@@ -8,4 +8,3 @@ These patches have not passed `make test`, and no test reads them. Take one up w
 | `testing-losses.patch` | Scripts that test keepers, locks, scrubbing, rights and compressed objects on real processes, reproduce bugs 2240 and 2241, and port older reproductions | Apply it outside the tree. Run each as root in a network and a `/dev/shm` of its own. [Their runs](../testing-losses.md) are recorded |
 | `repair-pace.patch` | A repair of a ledger sends smaller batches, with pauses, when they are late | Its test passes without it too, so [no gain is shown](../one-rule-for-waiting.md). It was never run on real processes |
 | `host-faults.patch` | A script that breaks hosts and file stores in the middle of puts, and zones with their stand-ins, and checks the clients' records | Apply it outside the tree. It needs root. [Its runs](../testing-hosts.md) held, but for one that gave no verdict |
-| `kafka-tests.patch` | Scripts that test Kafka's groups, transactions, compaction and rights on real processes, and reproduce bugs 2080 to 2085 | Apply it outside the tree, and run each in an empty folder with `PROGRAM` set. They print what clients are told. [Their runs](../testing-kafka.md) are recorded |

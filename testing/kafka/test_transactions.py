@@ -100,6 +100,20 @@ def test_quick_confluent_kafka_commits_aborts_and_is_fenced(pipeline: Cluster) -
     assert output(pipeline) == [1, 3] and pipeline.run("read out").split() == ["1", "3"]
 
 
+def test_quick_producers_go_on_when_their_topic_is_made_again(pipeline: Cluster) -> None:
+    idempotent = Producer({"bootstrap.servers": pipeline.brokers, "enable.idempotence": True})
+    till = transactional(pipeline, "till")
+    for number in [0, 2, 4]:
+        pipeline.run("stream delete out")
+        pipeline.run(f"stream create out --partitions {PARTITIONS}")
+        idempotent.produce("out", str(number), partition=0)
+        assert idempotent.flush(60) == 0
+        till.begin_transaction()
+        till.produce("out", str(number + 1), partition=0)
+        insist(till.commit_transaction)
+        assert output(pipeline) == [number, number + 1]
+
+
 def test_confluent_kafka_copies_exactly_once_through_faults(pipeline: Cluster) -> None:
     count, copied, turn = 40000, 0, 0
     fill(pipeline, range(count))

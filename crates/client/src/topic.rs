@@ -6,7 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Address, Error, Event, Position, Result, StreamMap, StreamName, StreamSettings};
+use anabranch_model::{
+    Address, Error, Event, KeyRange, Position, Result, StreamMap, StreamName, StreamSettings,
+};
 use anabranch_wire::calls::control::{
     ChangeTopic, CreateStream, ExpireTopic, OpenStream, OpenTopic, TopicChange, TopicDescription,
     TopicSettings,
@@ -88,6 +90,12 @@ impl Stream {
     /// `None` unless it is a topic.
     pub fn partitions(&self) -> Option<u32> {
         self.0.map_cache.partitions
+    }
+
+    /// For a Kafka listener. As [`Stream::tail`], for only the segments that have some of these keys.
+    #[doc(hidden)]
+    pub async fn tail_of_keys(&self, keys: KeyRange) -> Result<Position> {
+        self.tail_of(keys, self.hosts().settings.call_deadline).await
     }
 
     /// For a Kafka listener. See [`ExpireTopic`].

@@ -14,6 +14,7 @@ use anabranch_registry::{QuotaStore, Registry, Tokens};
 use anabranch_wire::access_log::{AccessLog, Who};
 use futures::future::BoxFuture;
 use kafka_protocol::ResponseError as Code;
+use serde::{Deserialize, Serialize};
 
 use crate::broker::{Broker, client_settings};
 use crate::failure::{Failure, Outcome};
@@ -69,6 +70,19 @@ impl Security {
 #[derive(Clone)]
 pub struct Caller(Option<Arc<Bearer>>);
 
+/// As much of a caller as decides whose transactional ids it may use. It can be stored, and sent to another listener.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Actor {
+    client: Option<ClientName>,
+    is_admin: bool,
+}
+
+impl Actor {
+    pub fn may_use(&self, owner: &Option<ClientName>) -> bool {
+        self.is_admin || owner.is_none() || *owner == self.client
+    }
+}
+
 struct Bearer {
     security: Arc<Security>,
     token: Secret,
@@ -81,6 +95,10 @@ impl Caller {
 
     pub fn name(&self) -> Option<ClientName> {
         self.0.as_ref().map(|bearer| bearer.principal.client.clone())
+    }
+
+    pub fn actor(&self) -> Actor {
+        Actor { client: self.name(), is_admin: self.is_cluster_admin() }
     }
 
     /// It comes before the topic is looked up, so that a refusal does not tell whether there is one.

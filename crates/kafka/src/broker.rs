@@ -59,7 +59,7 @@ pub(crate) struct Broker {
     pub traffic: Traffic,
     pub memory: Memory,
     pub brokers: Cached<Brokers>,
-    pub topics: Topics,
+    pub topics: Arc<Topics>,
     pub partitions: Partitions,
     pub coordinators: Coordinators,
     /// Random, so that its connections are not mistaken for those of another listener or an earlier run.
@@ -129,6 +129,7 @@ impl Broker {
         // The host's other nodes must still find descriptors, of which they have twice this share in reserve.
         let connections =
             (settings.memory_bytes / 2 / connection_bytes).min(env.descriptor_shares().handshakes);
+        let topics = Arc::new(Topics::new(env, &client));
         Arc::new_cyclic(|broker| Self {
             security,
             places: Places::new(connections),
@@ -138,8 +139,8 @@ impl Broker {
             env: env.clone(),
             memory: Memory::new(settings.memory_bytes),
             brokers: Brokers::cached(env, &client, &settings),
-            topics: Topics::new(env, &client),
-            partitions: Partitions::new(env, &client, settings.memory_bytes),
+            partitions: Partitions::new(env, &client, topics.clone(), settings.memory_bytes),
+            topics,
             coordinators: Coordinators::new(env, &client, broker.clone()),
             client,
             settings,

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 
-use crate::tuning::{FRESH_FOR, REFRESH_PATIENCE, USABLE_FOR};
+use crate::tuning::{FRESH_FOR, REFRESH_PATIENCE, SHORTEST_REFRESH_INTERVAL, USABLE_FOR};
 
 /// It is given the last answer.
 type Ask<T> = Box<dyn Fn(Option<Arc<T>>) -> BoxFuture<'static, Result<T>> + Send + Sync>;
@@ -57,6 +57,18 @@ impl<T: Send + Sync + 'static> Cached<T> {
             self.env.timeout(patience, answer).await;
         }
         self.recent().await
+    }
+
+    /// The answer to a call that begins after now. No earlier one stands in for it.
+    pub async fn current(&self) -> Result<Arc<T>> {
+        let earlier = self.latest_call.lock().as_ref().map(|call| (call.began, call.answer.clone()));
+        if let Some((began, answer)) = earlier {
+            answer.await.ok();
+            if self.env.now() < began + SHORTEST_REFRESH_INTERVAL {
+                self.env.sleep_until(began + SHORTEST_REFRESH_INTERVAL).await;
+            }
+        }
+        self.call_within(Duration::ZERO).1.await
     }
 
     pub fn is_unknown(&self) -> bool {

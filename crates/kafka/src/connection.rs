@@ -1,9 +1,12 @@
 //! One client's connection. Its requests take effect, and are answered, in the order sent.
 //!
 //! Only Produce is pipelined. After any other request nothing more is read until that has been answered, as in Kafka.
+//! But a LeaveGroup overtakes a request that waits for a rebalance. Its client would give up first, and leave a dead member.
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anabranch_platform::Socket;
 use bytes::Bytes;
@@ -68,38 +71,41 @@ async fn take_requests(
     sender: mpsc::Sender<Pending>,
     unanswered: &watch::Sender<usize>,
 ) -> Result<Infallible, Close> {
-    let (env, mut count) = (&session.broker.env, unanswered.subscribe());
+    let (env, mut count, mut overtakes) = (&session.broker.env, unanswered.subscribe(), false);
     loop {
         let limit = |key| if key == ApiKey::Produce as i16 { MAX_PRODUCE_BYTES } else { MAX_REQUEST_BYTES };
         let frame = read_frame(&session.broker, &mut reader, limit).await?;
         let key = frame.header()?.key;
         let is_pipelined = key == ApiKey::Produce;
-        let timeout = if matches!(key, ApiKey::JoinGroup | ApiKey::SyncGroup) {
-            REBALANCE_REQUEST_TIMEOUT
-        } else {
-            REQUEST_TIMEOUT
-        };
+        let awaits_rebalance = matches!(key, ApiKey::JoinGroup | ApiKey::SyncGroup);
+        let timeout = if awaits_rebalance { REBALANCE_REQUEST_TIMEOUT } else { REQUEST_TIMEOUT };
         session.broker.traffic.note_request(key, frame.bytes.len());
         unanswered.send_modify(|count| *count += 1);
         let fills_window = *count.borrow() >= PRODUCER_WINDOW;
+        let is_taken = AtomicBool::new(false);
         let serve = async {
             let taken = api::take(session, frame, fills_window).await;
-            sender.send(taken.inspect_err(|_| env.count("kafka_request_not_understood"))?).await?;
+            let taken = taken.inspect_err(|_| env.count("kafka_request_not_understood"))?;
+            sender.send(if overtakes { Box::pin(env.spawn(taken)) } else { taken }).await?;
+            is_taken.store(true, Relaxed);
             count.wait_for(|count| is_pipelined || *count == 0).await?;
             Ok::<_, Close>(())
         };
+        let interruption = async {
+            let next =
+                reader.fill_buf().await.ok().filter(|it| !it.is_empty()).ok_or("the client has left")?;
+            let is_leave = next.get(4..6) == Some(&(ApiKey::LeaveGroup as i16).to_be_bytes());
+            if !(awaits_rebalance && is_leave && is_taken.load(Relaxed)) {
+                std::future::pending::<()>().await;
+            }
+            Ok::<_, Close>(())
+        };
         // A producer that wants no answer may leave at once, and its batches are still stored.
-        tokio::select! {
+        overtakes = tokio::select! {
             biased;
-            served = env.timeout(timeout, serve) => served.ok_or("a request took too long")??,
-            () = has_left(&mut reader), if !is_pipelined => return Err("the client has left".into()),
-        }
-    }
-}
-
-async fn has_left(reader: &mut (impl AsyncBufRead + Unpin)) {
-    if reader.fill_buf().await.is_ok_and(|next| !next.is_empty()) {
-        std::future::pending().await
+            served = env.timeout(timeout, serve) => served.ok_or("a request took too long")?.map(|()| false)?,
+            interrupted = interruption, if !is_pipelined => interrupted.map(|()| true)?,
+        };
     }
 }
 

@@ -47,6 +47,14 @@ impl Topic {
     }
 }
 
+/// How old a view of a topic may be. See [`Cached`].
+#[derive(Clone, Copy)]
+pub enum Age {
+    Recent,
+    Fresh,
+    Current,
+}
+
 pub struct Topics {
     env: Env,
     client: Client,
@@ -60,7 +68,7 @@ impl Topics {
 
     /// See [`Cached::recent`].
     pub async fn recent(&self, name: &str) -> Outcome<Arc<Topic>> {
-        self.get(name, false).await
+        self.get(name, Age::Recent).await
     }
 
     /// For reading or writing its records.
@@ -77,7 +85,7 @@ impl Topics {
 
     /// See [`Cached::fresh`].
     pub async fn fresh(&self, name: &str) -> Outcome<Arc<Topic>> {
-        self.get(name, true).await
+        self.get(name, Age::Fresh).await
     }
 
     /// For a call that changes a topic, or that must see an earlier change. It waits for the controller.
@@ -85,7 +93,7 @@ impl Topics {
         open(client.clone(), parse_name(name)?).await.map_err(not_opened)
     }
 
-    async fn get(&self, name: &str, must_be_fresh: bool) -> Outcome<Arc<Topic>> {
+    pub async fn get(&self, name: &str, age: Age) -> Outcome<Arc<Topic>> {
         let name = parse_name(name)?;
         let cached =
             self.named.lock().entry(name.clone()).or_insert_with(|| self.cache(name.clone())).clone();
@@ -95,7 +103,11 @@ impl Topics {
                 self.forget(&name);
             }
         });
-        let found = if must_be_fresh { cached.fresh().await } else { cached.recent().await };
+        let found = match age {
+            Age::Recent => cached.recent().await,
+            Age::Fresh => cached.fresh().await,
+            Age::Current => cached.current().await,
+        };
         found.map_err(not_opened)
     }
 

@@ -48,6 +48,8 @@ pub const LOOKUPS_AT_ONCE: usize = 16;
 pub const USABLE_FOR: Duration = Duration::from_secs(1);
 /// Where it matters, it is no older than this. So a crowd of clients costs the controller a few calls a second.
 pub const FRESH_FOR: Duration = Duration::from_millis(100);
+/// Requests that need a later answer than any so far share one call in this time, however many they are.
+pub const SHORTEST_REFRESH_INTERVAL: Duration = Duration::from_millis(4);
 /// While the controller is away, requests wait this long, and then make do with what is known.
 pub const REFRESH_PATIENCE: Duration = Duration::from_millis(500);
 /// A host can restart with another Kafka address, too quickly for the routes to change.
@@ -88,7 +90,7 @@ pub const RETENTION_BUFFER_BYTES: u32 = 8 << 20;
 pub const COORDINATOR_SEGMENTS: u32 = 8;
 /// A coordinator that is further behind than this replays the log. Until then, each takeover reads them.
 pub const COORDINATOR_TOMBSTONES_KEPT_FOR: Duration = Duration::from_secs(600);
-/// A request waits so long for its shard to be loaded, and is then told to ask again.
+/// A request waits so long for its shard to be loaded, or for the controller, and is then told to ask again.
 pub const LOAD_PATIENCE: Duration = Duration::from_secs(2);
 pub const SHARD_READ_BUFFER_BYTES: u32 = 1 << 20;
 /// The most that one write may change, and that may be waiting for a shard's log before requests are turned away.
@@ -111,6 +113,8 @@ pub const MAX_MEMBERS: usize = 2000;
 pub const MAX_GROUP_BYTES: usize = 3 << 20;
 /// In milliseconds. Kafka allows from 6 s to half an hour.
 pub const SESSION_TIMEOUTS: std::ops::RangeInclusive<u32> = 1000..=3_600_000;
+/// By a new coordinator, until it has heard from all of a group's members. A dead member gains up to this with each move.
+pub const SILENCES_STORED_EVERY: Duration = Duration::from_millis(500);
 /// After a group could not be stored because a transaction could not be ended.
 pub const STORE_RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// As in Kafka.

@@ -124,6 +124,7 @@ impl State {
             settings: TopicSettings { configs: topic.configs.clone(), compaction: stream.compacted.setting },
             first_offsets: (0..topic.partitions()).filter_map(|it| topic.first_offset(it)).collect(),
             cuts: cuts.map(|(_, cut)| cut).collect(),
+            is_being_cut: !stream.cuts_under_way.is_empty(),
         }))
     }
 

@@ -2,6 +2,9 @@
 //!
 //! A commit is answered once it is in the coordinators' log. A fetch is answered only by a coordinator that has just
 //! confirmed that it still is one, so it never gives an old offset, or says that there is none.
+//!
+//! Both first ask the controller about their topics. So neither takes a topic that has been made again for the old one, and a
+//! commit knows of any backup's cut that may lack what its client wrote before it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -29,9 +32,9 @@ use super::{Answer, Budget, Call};
 use crate::access::Caller;
 use crate::coordinators::{Change, Shard};
 use crate::failure::{Failure, OLD_CONNECTION, Outcome, error_fields};
-use crate::groups::{self, Committed, Group, Identity, hooks};
+use crate::groups::{self, Committed, Group, Identity, OffsetKey, hooks};
 use crate::request::Close;
-use crate::topics::Topic;
+use crate::topics::{Age, Topic};
 use crate::tuning::*;
 
 /// From these versions on, OffsetFetch has an error for the whole group, and names several groups.
@@ -47,7 +50,8 @@ pub(super) struct NewOffsets {
     group: String,
     caller: Caller,
     at: Timestamp,
-    rows: BTreeMap<(String, i32), Committed>,
+    rows: BTreeMap<OffsetKey, Committed>,
+    is_being_cut: bool,
 }
 
 impl NewOffsets {
@@ -57,6 +61,7 @@ impl NewOffsets {
             caller: call.caller.clone(),
             at: call.broker.env.wall_clock(),
             rows: BTreeMap::new(),
+            is_being_cut: false,
         }
     }
 
@@ -72,30 +77,29 @@ impl NewOffsets {
         if metadata.len() > MAX_OFFSET_METADATA_BYTES {
             return Err(Failure::new(Code::OffsetMetadataTooLarge, "its metadata is too long"));
         }
-        let row = Committed { topic: topic.stream.id(), offset, metadata: metadata.into(), at: self.at };
-        self.rows.insert((topic.stream.name().to_string(), index), row);
+        let key = (self.group.clone(), topic.stream.name().to_string(), index, topic.stream.id());
+        self.rows.insert(key, Committed { offset, metadata: metadata.into(), at: self.at });
+        self.is_being_cut |= topic.description.is_being_cut;
         Ok(())
     }
 
     pub fn partitions(&self) -> BTreeSet<(String, i32)> {
-        self.rows.keys().cloned().collect()
+        self.rows.keys().map(|(_, topic, partition, _)| (topic.clone(), *partition)).collect()
     }
 
     /// Fails unless the shard has room for them, and for `growth` more bytes.
     pub fn changes(&self, shard: &Shard, mut growth: usize) -> Outcome<Vec<Change>> {
-        let (mut changes, mut bytes) = (Vec::new(), 0);
-        for ((topic, partition), row) in &self.rows {
-            let key = (self.group.clone(), topic.clone(), *partition);
-            let change = Change::put(&key, row);
-            bytes += change.bytes();
-            growth += shard
-                .tables()
-                .offsets
-                .get(&key)
-                .map_or(change.bytes(), |old| row.metadata.len().saturating_sub(old.metadata.len()));
-            changes.push(change);
+        let mut changes = Vec::new();
+        for (key @ (group, topic, partition, id), row) in &self.rows {
+            let (tables, change) = (shard.tables(), Change::put(key, row));
+            let old = tables.offsets.get(key);
+            growth += old.map_or(change.bytes(), |old| row.metadata.len().saturating_sub(old.metadata.len()));
+            let of_earlier_topics =
+                tables.offsets_at(group, topic, *partition).filter(|(key, _)| key.3 < *id);
+            changes
+                .extend(of_earlier_topics.map(|(key, _)| Change::delete::<Committed>(key)).chain([change]));
         }
-        if bytes > MAX_SHARD_APPEND_BYTES {
+        if changes.iter().map(Change::bytes).sum::<usize>() > MAX_SHARD_APPEND_BYTES {
             return Err(Failure::new(Code::InvalidCommitOffsetSize, "it commits too much at once"));
         }
         groups::require_room(shard, &self.caller, growth).map(|()| changes)
@@ -106,7 +110,9 @@ pub async fn commit(call: Call, request: OffsetCommitRequest) -> Result<Answer<O
     let (name, names) =
         (request.group_id.to_string(), request.topics.iter().map(|it| it.name.clone()).collect());
     let (mut offsets, mut outcomes) = (NewOffsets::new(&call, &name), Vec::new());
-    for (asked, topic) in request.topics.iter().zip(look_up(&call, names, Some(Right::Read)).await) {
+    for (asked, topic) in
+        request.topics.iter().zip(look_up(&call, names, Some(Right::Read), Age::Current).await)
+    {
         for it in &asked.partitions {
             outcomes.push(offsets.add(
                 &topic,
@@ -119,6 +125,10 @@ pub async fn commit(call: Call, request: OffsetCommitRequest) -> Result<Answer<O
     let store = async {
         let shard = groups::shard_of(&call.broker, &name).await?;
         shard.require_new_connection(call.connection)?;
+        if offsets.is_being_cut {
+            call.caller.require_reader()?;
+            call.broker.coordinators.await_earlier_cuts(&shard).await?;
+        }
         let turn = shard.lock(&name).await;
         groups::require_access(&shard, &name, &call.caller)?;
         let identity = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
@@ -159,10 +169,13 @@ pub(super) async fn look_up(
     call: &Call,
     names: Vec<TopicName>,
     right: Option<Right>,
+    age: Age,
 ) -> Vec<Outcome<Arc<Topic>>> {
+    let env = &call.broker.env;
     let find = |name: TopicName| async move {
         right.map_or_else(|| call.caller.require_sight(&name), |right| call.caller.require(right, &name))?;
-        call.broker.topics.fresh(&name).await
+        let silent = || Err(Failure::try_again("the controller does not answer"));
+        env.timeout(LOAD_PATIENCE, call.broker.topics.get(&name, age)).await.unwrap_or_else(silent)
     };
     let recode = |failure: Failure| match failure.code {
         Code::NotLeaderOrFollower => failure.with_code(Code::CoordinatorLoadInProgress),
@@ -240,46 +253,45 @@ async fn find(
         Err(failure) => return Ok(Err(failure)),
     };
     let size = |row: &Committed| MEMORY_BYTES_PER_ROW + row.metadata.len();
-    let key = |topic: &str, partition| (name.to_owned(), topic.to_owned(), partition);
     let bytes = match &asked {
         None => shard.tables().offsets_of(name).map(|(_, row)| size(row)).sum(),
         Some(asked) => {
-            let keys =
-                asked.iter().flat_map(|(topic, all)| all.iter().map(|partition| key(topic, *partition)));
-            keys.filter_map(|key| shard.tables().offsets.get(&key).map(size)).sum()
+            let tables = shard.tables();
+            let partitions = asked.iter().flat_map(|(topic, all)| all.iter().map(move |it| (topic, *it)));
+            partitions
+                .flat_map(|(topic, it)| tables.offsets_at(name, topic, it))
+                .map(|(_, row)| size(row))
+                .sum()
         }
     };
     budget.add(&call.broker, bytes).await?;
     let wants_all = asked.is_none();
     let asked = asked.unwrap_or_else(|| {
-        let mut all = BTreeMap::<_, Vec<_>>::new();
-        for ((_, topic, partition), _) in
+        let mut all = BTreeMap::<_, BTreeSet<_>>::new();
+        for ((_, topic, partition, _), _) in
             shard.tables().offsets_of(name).filter(|(key, _)| call.caller.sees(&key.1))
         {
-            all.entry(TopicName(topic.clone().into())).or_default().push(*partition);
+            all.entry(TopicName(topic.clone().into())).or_default().insert(*partition);
         }
-        all.into_iter().collect()
+        all.into_iter().map(|(topic, partitions)| (topic, partitions.into_iter().collect())).collect()
     });
-    let mut ids = Vec::new();
-    for topic in look_up(call, asked.iter().map(|(topic, _)| topic.clone()).collect(), None).await {
+    let (mut ids, names) = (Vec::new(), Vec::from_iter(asked.iter().map(|(topic, _)| topic.clone())));
+    for topic in look_up(call, names.clone(), None, Age::Current).await {
         ids.push(match topic {
             Err(failure) if failure.code == Code::CoordinatorLoadInProgress => return Ok(Err(failure)),
             Err(failure) if failure.code == Code::UnknownTopicOrPartition => Ok(None),
             topic => topic.map(|topic| Some(topic.stream.id())),
         });
     }
-    let (tables, names) = (shard.tables(), Vec::from_iter(asked.iter().map(|(topic, _)| topic.clone())));
+    let tables = shard.tables();
     let mut found = for_each(asked, |topic, partition| {
         let (id, topic): (Option<StreamId>, _) = (ids[topic].clone()?, &names[topic]);
         if must_be_stable && hooks::is_pending(&tables, name, topic, partition) {
             return Err(Failure::new(Code::UnstableOffsetCommit, "a transaction may yet change it"));
         }
-        // Streams' ids only rise, so one that is higher is from a topic that this listener has yet to hear of.
-        Ok(tables
-            .offsets
-            .get(&key(topic, partition))
-            .filter(|row| id.is_some_and(|id| row.topic >= id))
-            .cloned())
+        // Streams' ids only rise, so one that is higher is from a topic that has been made since the look-up.
+        let latest = tables.offsets_at(name, topic, partition).last();
+        Ok(latest.filter(|(key, _)| id.is_some_and(|id| key.3 >= id)).map(|(_, row)| row.clone()))
     });
     if wants_all {
         found.iter_mut().for_each(|(_, partitions)| partitions.retain(|(_, it)| !matches!(it, Ok(None))));
@@ -315,12 +327,11 @@ pub async fn delete(call: Call, request: OffsetDeleteRequest) -> Result<Answer<O
                     outcome.and(Err(Failure::new(Code::GroupSubscribedToTopic, "a member reads the topic")));
             }
             let indexes = topic.partitions.iter().map(|partition| partition.partition_index);
-            let keys = indexes
-                .clone()
-                .filter(|_| outcome.is_ok())
-                .map(|it| (name.clone(), topic.name.to_string(), it));
-            let keys = keys.filter(|key| shard.tables().offsets.contains_key(key));
-            changes.extend(keys.map(|key| Change::delete::<Committed>(&key)));
+            for index in indexes.clone().filter(|_| outcome.is_ok()) {
+                let tables = shard.tables();
+                let rows = tables.offsets_at(&name, &topic.name, index);
+                changes.extend(rows.map(|(key, _)| Change::delete::<Committed>(key)));
+            }
             let answer = OffsetDeleteResponsePartition::default().with_error_code(error_fields(&outcome).0);
             let partitions = indexes.map(|index| answer.clone().with_partition_index(index)).collect();
             topics

@@ -107,6 +107,7 @@ fn parse_join(call: &Call, request: JoinGroupRequest) -> Outcome<Join> {
     let member = StoredMember {
         id: request.member_id.to_string(),
         instance: instance.map(str::to_owned),
+        actor: call.caller.actor(),
         client_id: client_id.to_owned(),
         client_host: call.address.map(|address| format!("/{address}")).unwrap_or_default(),
         session_timeout_ms,

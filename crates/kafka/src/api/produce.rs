@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anabranch_model::{Checksum, Right};
-use anabranch_records::{Batch, Partition};
+use anabranch_records::{Batch, Partition, Producer};
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use kafka_protocol::ResponseError as Code;
@@ -29,7 +29,7 @@ const ADDS_PARTITIONS: i16 = 12;
 /// One partition's part of a request.
 struct Part {
     index: i32,
-    producer: Option<i64>,
+    producer: Option<Producer>,
     /// With the partition's first offset.
     submitted: Outcome<(i64, Submitted)>,
 }
@@ -65,7 +65,7 @@ pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> R
         let mut parts = Vec::new();
         for data in data.partition_data {
             let records = data.records.unwrap_or_default();
-            let producer = Batch::parse(records.clone()).ok().and_then(|batch| Some(batch.producer()?.id));
+            let producer = Batch::parse(records.clone()).ok().and_then(|batch| batch.producer());
             let submitted = submit(broker, topic.clone(), data.index, records, &terms, &mut writes).await;
             parts.push(Part { index: data.index, producer, submitted });
         }
@@ -168,7 +168,8 @@ async fn answer(
     };
     let (mut outcome, head) = stored.await.unwrap_or_else(|failure| (Err(failure), -1));
     if let Some(producer) = part.producer {
-        session.failed_batches.note((producer, Checksum::of(topic.as_bytes()).0, part.index), &mut outcome);
+        let key = (producer.id, Checksum::of(topic.as_bytes()).0, part.index);
+        session.failed_batches.note(key, producer.first, &mut outcome);
     }
     let (code, message) = error_fields(&outcome);
     PartitionProduceResponse::default()
@@ -179,15 +180,16 @@ async fn answer(
         .with_error_message(message)
 }
 
-/// The producers and partitions whose last batch on a connection has failed in a way that the client retries.
+/// The producers and partitions whose first batch has failed on a connection, in a way that the client retries.
 ///
 /// A client that is told that it is unknown starts again under a new epoch. If that were only because its first batch had
 /// failed, which may yet be stored, it could be stored twice. So the batches behind one are told that they are out of order.
+/// No other batch of an unknown producer can be stored, such as one that was numbered for an earlier topic of the same name.
 #[derive(Default)]
 pub struct FailedBatches(Mutex<BTreeSet<(i64, u32, i32)>>);
 
 impl FailedBatches {
-    fn note(&self, key: (i64, u32, i32), outcome: &mut Outcome<i64>) {
+    fn note(&self, key: (i64, u32, i32), first_sequence: i32, outcome: &mut Outcome<i64>) {
         let mut failed = self.0.lock();
         match outcome {
             Err(failure) if failure.code == Code::UnknownProducerId => {
@@ -195,6 +197,7 @@ impl FailedBatches {
                     *failure = Failure::new(Code::OutOfOrderSequenceNumber, "the batch before it has failed");
                 }
             }
+            Err(failure) if failure.code.is_retriable() && first_sequence != 0 => {}
             Err(failure) if failure.code.is_retriable() => {
                 if failed.len() >= 2 * PIPELINED_REQUESTS {
                     failed.pop_first();

@@ -16,6 +16,7 @@ use crate::failure::{Failure, Outcome, error_fields};
 use crate::groups;
 use crate::groups::hooks::{self, SentOffsets};
 use crate::request::Close;
+use crate::topics::Age;
 use crate::transactions::{Claim, Enlist, remote};
 use crate::tuning::{CALL_DEADLINE, MAX_TRANSACTION_PARTITIONS, MEMORY_BYTES_PER_ROW};
 
@@ -28,7 +29,9 @@ pub async fn commit(
 ) -> Result<Answer<TxnOffsetCommitResponse>, Close> {
     let names = request.topics.iter().map(|topic| topic.name.clone()).collect();
     let (mut offsets, mut outcomes) = (NewOffsets::new(&call, &request.group_id), Vec::new());
-    for (asked, topic) in request.topics.iter().zip(look_up(&call, names, Some(Right::Read)).await) {
+    for (asked, topic) in
+        request.topics.iter().zip(look_up(&call, names, Some(Right::Read), Age::Current).await)
+    {
         for it in &asked.partitions {
             outcomes.push(offsets.add(
                 &topic,

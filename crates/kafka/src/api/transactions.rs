@@ -18,6 +18,7 @@ use super::group_offsets::look_up;
 use super::{Answer, Call};
 use crate::failure::{Failure, OLD_CONNECTION, Outcome, error_fields};
 use crate::request::Close;
+use crate::topics::Age;
 use crate::transactions::{Claim, Enlist, Held, ProducerEpoch, Wanted};
 use crate::tuning::LONGEST_TRANSACTION_TIMEOUT;
 
@@ -73,7 +74,8 @@ pub async fn add_partitions(
     request: AddPartitionsToTxnRequest,
 ) -> Result<Answer<AddPartitionsToTxnResponse>, Close> {
     let (asked, mut wanted) = (&request.v3_and_below_topics, Vec::new());
-    let topics = look_up(&call, asked.iter().map(|it| it.name.clone()).collect(), Some(Right::Write)).await;
+    let names = asked.iter().map(|it| it.name.clone()).collect();
+    let topics = look_up(&call, names, Some(Right::Write), Age::Fresh).await;
     for (asked, topic) in asked.iter().zip(topics) {
         let find = |index| topic.clone().and_then(|topic| Ok(Wanted::of(&topic, topic.partition(index)?)));
         wanted.extend(asked.partitions.iter().copied().map(find));

@@ -47,6 +47,8 @@ async fn duties(broker: Arc<Broker>, shard: Arc<Shard>) {
 pub struct Coordinators {
     broker: Weak<Broker>,
     log: Cached<Log>,
+    /// Each takes a cut of one shard.
+    cuts: Vec<Cached<()>>,
     /// The latest tenure of each shard that this listener should coordinate. It may have ended.
     tenures: Mutex<BTreeMap<Partition, Tenure>>,
     held_bytes: Arc<AtomicUsize>,
@@ -82,9 +84,13 @@ fn shard_for(name: &str) -> Partition {
 
 impl Coordinators {
     pub fn new(env: &Env, client: &Client, broker: Weak<Broker>) -> Self {
-        let client = client.clone();
+        let cut = |number: Partition| {
+            let client = client.clone();
+            Cached::new(env, move |_| cut_shard(client.clone(), number).boxed())
+        };
+        let (cuts, client) = (Partition::all(SHARDS).map(cut).collect(), client.clone());
         let log = Cached::new(env, move |last| Log::open(client.clone(), last.is_none()).boxed());
-        Self { broker, log, tenures: Mutex::default(), held_bytes: Arc::default() }
+        Self { broker, log, cuts, tenures: Mutex::default(), held_bytes: Arc::default() }
     }
 
     /// The listener that should coordinate a group or a transactional id.
@@ -124,6 +130,17 @@ impl Coordinators {
         let ((log, brokers), number) = (self.view(false).await?, shard_for(name));
         let (segment, leader) = (*log.map.segment_for(number.hash()), brokers.leader(&log.map, number));
         Ok(ShardPlace { number, stream: log.stream.clone(), segment, leader })
+    }
+
+    /// What is written to the shard afterwards is in no cut that has begun by now.
+    ///
+    /// A cut measures each segment at its own moment, so it could have a commit without the output that came before it.
+    /// A segment is measured for its cuts in their order, so this takes one more, and waits for no other container.
+    pub async fn await_earlier_cuts(&self, shard: &Shard) -> Outcome<()> {
+        shard.env.count("kafka_commit_awaited_a_cut");
+        let cut = self.cuts[shard.number.index() as usize].current();
+        let waiting = || Failure::new(Code::CoordinatorLoadInProgress, "the log is being measured for a cut");
+        shard.env.timeout(LOAD_PATIENCE, cut).await.and_then(Result::ok).map(drop).ok_or_else(waiting)
     }
 
     /// Takes up the shards that have come to this listener, so that their timeouts run although no client asks.
@@ -201,6 +218,10 @@ impl Coordinators {
     fn broker(&self) -> Arc<Broker> {
         self.broker.upgrade().expect("only the broker leads here")
     }
+}
+
+async fn cut_shard(client: Client, number: Partition) -> Result<()> {
+    client.stream(COORDINATORS_STREAM).await?.tail_of_keys(number.keys()).await.map(drop)
 }
 
 impl Log {

@@ -65,7 +65,8 @@ macro_rules! tables {
 tables! {
     1 groups: String => crate::groups::StoredGroup,
     2 members: (String, String) => crate::groups::StoredMember,
-    3 offsets: (String, String, i32) => crate::groups::Committed,
+    3 offsets: crate::groups::OffsetKey => crate::groups::Committed,
+    4 silences: String => crate::groups::Silences,
     10 transactional_ids: String => crate::transactions::StoredId,
     11 last_commits: String => crate::transactions::LastCommit,
     12 sent_offsets: (String, String) => crate::groups::hooks::SentOffsets,

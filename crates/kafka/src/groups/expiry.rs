@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::hooks::has_pending;
 use super::live::Live;
-use super::rows::{Committed, StoredGroup};
+use super::rows::{Committed, Silences, StoredGroup};
 use crate::broker::Broker;
 use crate::coordinators::{Change, Shard, Turn};
 use crate::failure::Outcome;
@@ -41,6 +41,9 @@ pub fn is_unused(shard: &Shard, name: &str) -> bool {
 pub async fn delete(shard: &Shard, turn: &Turn, name: &str) -> Outcome<()> {
     let mut changes =
         Vec::from_iter(shard.tables().offsets_of(name).map(|(key, _)| Change::delete::<Committed>(key)));
+    if shard.tables().silences.contains_key(name) {
+        changes.push(Change::delete::<Silences>(&name.to_owned()));
+    }
     changes.push(Change::delete::<StoredGroup>(&name.to_owned()));
     turn.write_in_parts(changes).await
 }

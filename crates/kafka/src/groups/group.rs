@@ -18,7 +18,7 @@ use kafka_protocol::ResponseError as Code;
 use tokio::sync::oneshot;
 
 use super::member::{Answer, Identity, Member, Waiting};
-use super::rows::{Phase, StoredGroup, StoredMember};
+use super::rows::{Phase, Silences, StoredGroup, StoredMember};
 use crate::failure::{Failure, Outcome};
 use crate::tuning::{MAX_GROUP_BYTES, MAX_MEMBERS, MEMORY_BYTES_PER_ROW};
 
@@ -79,9 +79,18 @@ pub struct Group {
 }
 
 impl Group {
-    /// Its members' sessions begin afresh, as does any rebalance that was under way.
-    pub fn load(row: StoredGroup, members: impl Iterator<Item = StoredMember>, now: Instant) -> Self {
-        let members = members.map(|row| (row.id.clone(), Member::new(row, now))).collect();
+    /// Any rebalance that was under way begins afresh, as do the sessions of the members that the last coordinator heard.
+    pub fn load(
+        row: StoredGroup,
+        members: impl Iterator<Item = StoredMember>,
+        silences: &Silences,
+        now: Instant,
+    ) -> Self {
+        let load = |row: StoredMember| {
+            let earlier_silence = Some(silences.0.get(&row.id).copied().unwrap_or_default());
+            (row.id.clone(), Member { earlier_silence, ..Member::new(row, now) })
+        };
+        let members = members.map(load).collect();
         let (named, replies) = Default::default();
         let mut group =
             Self { row, members, named, deadline: now, replies, replies_bytes: 0, must_be_stored: false };
@@ -156,8 +165,8 @@ impl Group {
             self.row.leader =
                 leader.clone().map(|leader| if leader == old.row.id { id.clone() } else { leader });
         }
-        let member =
-            self.members.entry(id.clone()).or_insert(member.unwrap_or_else(|| Member::new(row.clone(), now)));
+        let new = || Member { is_newcomer: row.instance.is_none(), ..Member::new(row.clone(), now) };
+        let member = self.members.entry(id.clone()).or_insert(member.unwrap_or_else(new));
         member.row = row;
         member.refuse(&rebalancing());
         self.row.protocol_type = protocol_type;
@@ -261,8 +270,13 @@ impl Group {
     pub fn note_heard(&mut self, id: &str, requests: isize, now: Instant) {
         if let Some(member) = self.members.get_mut(id) {
             member.requests = member.requests.saturating_add_signed(requests);
-            member.heard_at = now;
+            (member.heard_at, member.earlier_silence) = (now, None);
         }
+    }
+
+    pub fn silences(&self, now: Instant) -> Silences {
+        let silence = |it: &Member| Some((it.row.id.clone(), it.earlier_silence? + (now - it.heard_at)));
+        Silences(self.members.values().filter_map(silence).collect())
     }
 
     /// Acts on the timeouts that have passed. Gives when the next may, and how many members it has dropped.
@@ -275,6 +289,7 @@ impl Group {
             Phase::Empty | Phase::Stable => false,
         };
         self.remove(|it| it.expiry().is_some_and(|at| now >= at) || is_overdue && is_late(it), now);
+        self.must_be_stored |= self.members.len() < count;
         self.end_joining(now);
         let is_rebalancing = matches!(self.row.phase, Phase::Joining | Phase::Syncing);
         let deadline = Some(self.deadline).filter(|deadline| is_rebalancing && *deadline > now);
@@ -285,10 +300,14 @@ impl Group {
     /// What is to be stored next, if anything.
     pub fn take_round(&mut self, now: Timestamp) -> Option<Round> {
         self.replies_bytes = 0;
-        std::mem::take(&mut self.must_be_stored).then(|| Round {
-            group: StoredGroup { changed_at: now, ..self.row.clone() },
-            members: self.members().cloned().collect(),
-            replies: std::mem::take(&mut self.replies),
+        std::mem::take(&mut self.must_be_stored).then(|| {
+            let members = self.members.values().filter(|member| !member.is_newcomer);
+            let members = Vec::from_iter(members.map(|member| member.row.clone()));
+            let mut group = StoredGroup { changed_at: now, ..self.row.clone() };
+            if members.is_empty() {
+                (group.phase, group.protocol, group.leader) = (Phase::Empty, None, None);
+            }
+            Round { group, members, replies: std::mem::take(&mut self.replies) }
         })
     }
 
@@ -386,6 +405,7 @@ impl Group {
         self.row.generation = self.row.generation.wrapping_add(1).max(1);
         self.row.phase = if self.members.is_empty() { Phase::Empty } else { Phase::Syncing };
         (self.deadline, self.must_be_stored) = (now + self.rebalance_timeout(), true);
+        self.members.values_mut().for_each(|member| member.is_newcomer = false);
         let take = |member: &mut Member| Some((member.join.take()?, member.row.id.clone()));
         for (answer, id) in Vec::from_iter(self.members.values_mut().filter_map(take)) {
             let joined = self.joined(&id);

@@ -28,7 +28,7 @@ use super::subscription::{assigned_partitions, streams_transactional_id};
 use crate::broker::Broker;
 use crate::coordinators::{Change, Shard, Tables, Turn};
 use crate::failure::{Failure, Outcome};
-use crate::transactions::remote;
+use crate::transactions::{Tie, remote};
 use crate::tuning::{CALL_DEADLINE, MAX_ID_BYTES};
 
 /// Under a group's id and a transactional id: the last transaction in which that has sent the group's offsets.
@@ -75,13 +75,18 @@ pub async fn before_assignment(
     members: &[StoredMember],
     gone: &[StoredMember],
 ) -> Outcome<()> {
-    let threads = Vec::from_iter(gone.iter().filter_map(|member| streams_transactional_id(group, member)));
-    let threads = threads.iter().filter(|id| id.len() <= MAX_ID_BYTES);
-    try_join_all(threads.map(|id| remote::doom(broker, id, None))).await?;
+    try_join_all(gone.iter().map(|member| doom_streams_thread(broker, group, member))).await?;
     let is_gone = |row: &SentOffsets| gone.iter().any(|member| member.id == row.member);
     let moving = senders_of_moving_partitions(&rows(shard, group, |row| !row.member.is_empty()), members);
     let in_the_way = rows(shard, group, |row| is_gone(row) || moving.contains(&row.member));
     try_join_all(in_the_way.iter().map(|sent| settle(broker, shard, sent, is_gone(&sent.1)))).await.map(drop)
+}
+
+async fn doom_streams_thread(broker: &Broker, group: &str, member: &StoredMember) -> Outcome<()> {
+    match streams_transactional_id(group, member).filter(|id| id.len() <= MAX_ID_BYTES) {
+        Some(id) => remote::doom(broker, &id, Tie::NamedBy(member.actor.clone())).await,
+        None => Ok(()),
+    }
 }
 
 /// The members that have offsets pending for a partition which another is assigned, or may be.
@@ -108,7 +113,7 @@ fn senders_of_moving_partitions(sent: &[Sent], members: &[StoredMember]) -> BTre
 async fn settle(broker: &Broker, shard: &Arc<Shard>, sent: &Sent, is_gone: bool) -> Outcome<()> {
     let ((_, id), row) = sent;
     if is_gone {
-        remote::doom(broker, id, Some(row.instance)).await?;
+        remote::doom(broker, id, Tie::SentOffsets(row.instance)).await?;
         return replace(shard, sent, None).await;
     }
     if !row.pending.is_empty() {

@@ -14,11 +14,11 @@ use tokio::sync::Notify;
 use super::group::{Group, Round};
 use super::hooks::before_assignment;
 use super::member::Waiting;
-use super::rows::{Phase, StoredGroup, StoredMember};
+use super::rows::{Phase, Silences, StoredGroup, StoredMember};
 use crate::broker::Broker;
 use crate::coordinators::{Change, Charge, Shard};
 use crate::failure::Outcome;
-use crate::tuning::STORE_RETRY_PAUSE;
+use crate::tuning::{SILENCES_STORED_EVERY, STORE_RETRY_PAUSE};
 
 #[derive(Default)]
 struct LiveGroups(Mutex<BTreeMap<String, Arc<Live>>>);
@@ -43,7 +43,8 @@ impl Live {
     pub fn load(shard: &Shard, name: &str) -> Group {
         let tables = shard.tables();
         let row = tables.groups.get(name).cloned().unwrap_or_default();
-        Group::load(row, tables.members_of(name).cloned(), shard.env.now())
+        let silences = tables.silences.get(name).cloned().unwrap_or_default();
+        Group::load(row, tables.members_of(name).cloned(), &silences, shard.env.now())
     }
 
     /// Changes the group, which is brought to life if need be.
@@ -87,6 +88,20 @@ impl Live {
         }
     }
 
+    /// Ends once every member that it was loaded with has been heard or dropped.
+    async fn store_silences(&self, shard: &Shard, name: &String) -> Outcome<()> {
+        loop {
+            self.env.sleep(SILENCES_STORED_EVERY).await;
+            let silences = self.inspect(|group| group.silences(self.env.now()));
+            if silences.0.is_empty() {
+                break;
+            }
+            shard.write(vec![Change::put(name, &silences)]).await?;
+        }
+        let is_stored = shard.tables().silences.contains_key(name);
+        if is_stored { shard.write(vec![Change::delete::<Silences>(name)]).await } else { Ok(()) }
+    }
+
     async fn run(self: Arc<Self>, broker: Arc<Broker>, shard: Arc<Shard>, name: String) {
         let env = &broker.env;
         let store = async |round: Round| {
@@ -98,6 +113,7 @@ impl Live {
             }
         };
         let mut storing = std::pin::pin!(Fuse::terminated());
+        let mut silences = std::pin::pin!(self.store_silences(&shard, &name).fuse());
         loop {
             let next = {
                 let groups = shard.volatile::<LiveGroups>();
@@ -121,6 +137,7 @@ impl Live {
                 biased;
                 _ = shard.ended() => return,
                 () = &mut storing => {}
+                _ = &mut silences => {}
                 () = self.changed.notified() => {}
                 Some(()) = OptionFuture::from(next.map(|at| env.sleep_until(at))) => {}
             }

@@ -22,6 +22,10 @@ pub struct Identity<'a> {
 pub struct Member {
     pub row: StoredMember,
     pub heard_at: Instant,
+    /// Until this coordinator hears from it: how long it was silent to the earlier ones.
+    pub earlier_silence: Option<Duration>,
+    /// It is waiting for its first generation, and is not static. It owns nothing, so no later coordinator need wait for it.
+    pub is_newcomer: bool,
     /// How many of its requests are waiting, on connections that are open.
     pub requests: usize,
     pub join: Option<Answer<Joined>>,
@@ -30,11 +34,20 @@ pub struct Member {
 
 impl Member {
     pub fn new(row: StoredMember, now: Instant) -> Self {
-        Self { row, heard_at: now, requests: 0, join: None, sync: None }
+        Self {
+            row,
+            heard_at: now,
+            earlier_silence: None,
+            is_newcomer: false,
+            requests: 0,
+            join: None,
+            sync: None,
+        }
     }
 
     pub fn expiry(&self) -> Option<Instant> {
-        (self.requests == 0).then(|| self.heard_at + self.row.session_timeout())
+        let left = self.row.session_timeout().saturating_sub(self.earlier_silence.unwrap_or_default());
+        (self.requests == 0).then(|| self.heard_at + left)
     }
 
     pub fn refuse(&mut self, failure: &Failure) {

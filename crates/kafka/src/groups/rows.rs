@@ -1,9 +1,13 @@
 //! What the coordinators' log keeps of a group. Heartbeats are not kept.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use anabranch_model::{ClientName, StreamId, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::access::Actor;
 use crate::coordinators::Tables;
 
 /// See [`group`](super::group).
@@ -37,6 +41,8 @@ pub struct StoredMember {
     pub id: String,
     /// A static member has one.
     pub instance: Option<String>,
+    /// Who it joined as.
+    pub actor: Actor,
     pub client_id: String,
     pub client_host: String,
     pub session_timeout_ms: u32,
@@ -46,11 +52,17 @@ pub struct StoredMember {
     pub assignment: Bytes,
 }
 
-/// Under its group's id, its topic's name and its partition.
+/// Under the group's id: the members that its coordinator has yet to hear from, and for how long they have been silent to it
+/// and to those before it. Without this, a dead member would never be dropped while the coordinator keeps moving.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Silences(pub BTreeMap<String, Duration>);
+
+/// An offset's group, its topic's name, its partition, and its topic's id. So it neither counts for a later topic of the same
+/// name, nor takes the place of that one's offset.
+pub type OffsetKey = (String, String, i32, StreamId);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Committed {
-    /// It does not count for a later topic of the same name.
-    pub topic: StreamId,
     pub offset: i64,
     pub metadata: String,
     pub at: Timestamp,
@@ -62,8 +74,19 @@ impl Tables {
         from_first.take_while(move |(key, _)| key.0 == group).map(|(_, member)| member)
     }
 
-    pub fn offsets_of(&self, group: &str) -> impl Iterator<Item = (&(String, String, i32), &Committed)> {
-        let from_first = self.offsets.range((group.to_owned(), String::new(), i32::MIN)..);
+    pub fn offsets_of(&self, group: &str) -> impl Iterator<Item = (&OffsetKey, &Committed)> {
+        let from_first = self.offsets.range((group.to_owned(), String::new(), i32::MIN, StreamId(0))..);
         from_first.take_while(move |(key, _)| key.0 == group)
+    }
+
+    /// One for each topic that has had the name, oldest first.
+    pub fn offsets_at(
+        &self,
+        group: &str,
+        topic: &str,
+        partition: i32,
+    ) -> impl Iterator<Item = (&OffsetKey, &Committed)> + use<'_> {
+        let key = |id| (group.to_owned(), topic.to_owned(), partition, StreamId(id));
+        self.offsets.range(key(0)..=key(u64::MAX))
     }
 }

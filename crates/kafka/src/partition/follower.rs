@@ -78,6 +78,10 @@ pub async fn run(context: Arc<Context>, followed: Arc<Followed>) {
     saved.into_iter().for_each(|saved| follower.adopt(saved));
     let Err(error) = follower.follow().await;
     tracing::info!(topic = %follower.followed.stream.name(), partition = %follower.followed.partition, %error, "stopped following a partition");
+    if matches!(error, Error::NotFound(_) | Error::UnknownStream(_)) {
+        // The topic has been deleted, and its name may be another's by the next request.
+        follower.context.topics.forget(follower.followed.stream.name());
+    }
     follower.pipeline.fail(&error.clone().into());
     follower.followed.fail(error);
 }

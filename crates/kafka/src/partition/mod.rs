@@ -31,7 +31,7 @@ pub use self::saved::CHECKPOINTS_STREAM;
 #[cfg(test)]
 pub use self::saved::Saved;
 use self::saved::SavedCounts;
-use crate::topics::Topic;
+use crate::topics::{Topic, Topics};
 use crate::tuning::*;
 
 pub struct Partitions {
@@ -49,6 +49,7 @@ struct Entry {
 struct Context {
     env: Env,
     saved: SavedCounts,
+    topics: Arc<Topics>,
     memory_bytes: usize,
     partitions: AtomicUsize,
 }
@@ -89,9 +90,9 @@ struct Probes {
 }
 
 impl Partitions {
-    pub fn new(env: &Env, client: &Client, memory_bytes: usize) -> Self {
+    pub fn new(env: &Env, client: &Client, topics: Arc<Topics>, memory_bytes: usize) -> Self {
         let (saved, partitions) = (SavedCounts::new(client), AtomicUsize::new(0));
-        let context = Arc::new(Context { env: env.clone(), saved, memory_bytes, partitions });
+        let context = Arc::new(Context { env: env.clone(), saved, topics, memory_bytes, partitions });
         Self { context, entries: Mutex::default() }
     }
 

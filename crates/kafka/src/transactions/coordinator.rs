@@ -9,14 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::{Chain, ChainedTransaction, Closed};
-use anabranch_model::{ClientName, Error, Resource, Segment, TxnId};
+use anabranch_model::{Error, Resource, Segment, TxnId};
 use futures::future::BoxFuture;
 use kafka_protocol::ResponseError as Code;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::rows::*;
-use crate::access::Caller;
+use crate::access::{Actor, Caller};
 use crate::broker::Broker;
 use crate::coordinators::{Change, Shard, Turn};
 use crate::failure::{Failure, Outcome};
@@ -29,15 +29,22 @@ const OWN_CHAIN: u16 = 4095;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Claim {
     pub producer: ProducerEpoch,
-    client: Option<ClientName>,
-    is_admin: bool,
+    actor: Actor,
 }
 
 impl Claim {
     pub fn new(caller: &Caller, id: i64, epoch: i16) -> Self {
-        let (client, is_admin) = (caller.name(), caller.is_cluster_admin());
-        Self { producer: ProducerEpoch { id, epoch }, client, is_admin }
+        Self { producer: ProducerEpoch { id, epoch }, actor: caller.actor() }
     }
+}
+
+/// How a group's lost member is tied to a transactional id.
+#[derive(Serialize, Deserialize)]
+pub enum Tie {
+    /// This instance of the producer has sent the member's offsets.
+    SentOffsets(u64),
+    /// The member has only named it, as anyone could. That counts for whichever instance has the id, if the member may use it.
+    NamedBy(Actor),
 }
 
 /// Asks where to write. Each part comes with the segment that it gets if it is new to the transaction.
@@ -207,8 +214,10 @@ impl<'a> Held<'a> {
         if let Some((number, segment)) = request.shard {
             txn.shards.entry(number).or_insert(segment);
         }
-        let new = txn.partitions().filter(|(partition, _)| !row.sequences.contains_key(partition));
-        if row.sequences.len() + new.count() > MAX_TRANSACTION_PARTITIONS {
+        let named = txn.topics.values().flat_map(|(name, all)| all.keys().map(move |index| (name, *index)));
+        let new = named.filter(|(name, index)| row.next_sequence(name, *index).is_none());
+        if row.sequences.values().map(BTreeMap::len).sum::<usize>() + new.count() > MAX_TRANSACTION_PARTITIONS
+        {
             let why =
                 format!("a producer writes to at most {MAX_TRANSACTION_PARTITIONS} partitions in one epoch");
             return Err(Failure::new(Code::PolicyViolation, why));
@@ -221,7 +230,7 @@ impl<'a> Held<'a> {
     fn find(row: &StoredId, request: &Enlist) -> Option<Enlisted> {
         let txn = row.open()?;
         let place = |it: &Wanted| {
-            Some((txn.segment_of(it.partition)?, row.sequences.get(&it.partition).copied().unwrap_or(0)))
+            Some((txn.segment_of(it.partition)?, row.next_sequence(&it.topic, it.partition.1).unwrap_or(0)))
         };
         let shard = match request.shard {
             Some((number, _)) => Some(*txn.shards.get(&number)?),
@@ -267,13 +276,13 @@ impl<'a> Held<'a> {
         }
     }
 
-    /// Once it returns, that instance commits nothing more that it has begun, and all that it has committed can be read.
-    /// `None` means whichever has the id.
-    pub async fn doom(&mut self, instance: Option<u64>) -> Outcome<()> {
-        let Some(mut row) = self.row.clone().filter(|row| instance.is_none_or(|it| it == row.instance))
-        else {
-            return Ok(());
+    /// Once it returns, the member's producer commits nothing more that it has begun, and all that it has committed can be read.
+    pub async fn doom(&mut self, tie: &Tie) -> Outcome<()> {
+        let is_tied = |row: &StoredId| match tie {
+            Tie::SentOffsets(instance) => *instance == row.instance,
+            Tie::NamedBy(actor) => actor.may_use(&row.owner),
         };
+        let Some(mut row) = self.row.clone().filter(is_tied) else { return Ok(()) };
         let Some(txn) = row.last.as_mut().filter(|txn| txn.stage == Stage::Open) else { return Ok(()) };
         txn.stage = Stage::Doomed;
         self.broker.env.count("kafka_transaction_doomed");
@@ -402,10 +411,10 @@ impl<'a> Held<'a> {
         Ok(())
     }
 
-    fn row_for(&self, Claim { client, is_admin, .. }: &Claim) -> Outcome<&StoredId> {
+    fn row_for(&self, claim: &Claim) -> Outcome<&StoredId> {
         let row = self.row.as_ref().ok_or_else(unknown_producer)?;
         let denied = || Failure::new(Code::TransactionalIdAuthorizationFailed, "it is another client's id");
-        (*is_admin || row.owner.is_none() || row.owner == *client).then_some(row).ok_or_else(denied)
+        claim.actor.may_use(&row.owner).then_some(row).ok_or_else(denied)
     }
 
     fn spare_id(&self) -> i64 {
@@ -426,8 +435,11 @@ fn link(closed: &Closed, segment: Segment, chain: u16) -> u64 {
 
 /// Without them, a late copy of one of this transaction's batches could be stored as the first of the next.
 fn note_sequences(row: &mut StoredId, txn: &StoredTxn, closed: &Closed) {
-    for (partition @ (_, index), segment) in txn.partitions() {
-        let next = row.sequences.entry(partition).or_default();
-        *next = next.wrapping_add(link(closed, segment, index as u16) as i32) & i32::MAX;
+    for (name, partitions) in txn.topics.values() {
+        let sequences = row.sequences.entry(name.clone()).or_default();
+        for (&index, &segment) in partitions {
+            let next = sequences.entry(index).or_default();
+            *next = next.wrapping_add(link(closed, segment, index as u16) as i32) & i32::MAX;
+        }
     }
 }

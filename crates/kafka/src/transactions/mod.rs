@@ -16,6 +16,6 @@ pub mod remote;
 mod rows;
 pub mod writer;
 
-pub use self::coordinator::{Claim, Enlist, Held, Wanted};
+pub use self::coordinator::{Claim, Enlist, Held, Tie, Wanted};
 pub use self::expiry::attend;
 pub use self::rows::{LastCommit, ProducerEpoch, Stage, StoredId};

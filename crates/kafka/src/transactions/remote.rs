@@ -12,7 +12,7 @@ use kafka_protocol::messages::BrokerId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::coordinator::{Enlist, Enlisted, Held};
+use super::coordinator::{Enlist, Enlisted, Held, Tie};
 use super::rows::{PartitionId, ProducerEpoch};
 use crate::broker::Broker;
 use crate::failure::{Failure, Outcome, error_fields};
@@ -24,7 +24,7 @@ pub const FORMAT: Format = Format { id: "listener-calls", name: "calls between K
 #[derive(Serialize, Deserialize)]
 enum Request {
     Enlist(String, Enlist),
-    Doom(String, Option<u64>),
+    Doom(String, Tie),
     FindWriters(BTreeSet<PartitionId>),
 }
 
@@ -42,8 +42,8 @@ pub async fn enlist(broker: &Broker, id: &str, request: Enlist) -> Outcome<Enlis
 }
 
 /// See [`Held::doom`].
-pub async fn doom(broker: &Broker, id: &str, instance: Option<u64>) -> Outcome<()> {
-    call_coordinator(broker, id, &Request::Doom(id.to_owned(), instance)).await
+pub async fn doom(broker: &Broker, id: &str, tie: Tie) -> Outcome<()> {
+    call_coordinator(broker, id, &Request::Doom(id.to_owned(), tie)).await
 }
 
 /// It asks every listener.
@@ -104,9 +104,7 @@ async fn answer(broker: &Broker, request: &[u8]) -> Bytes {
         Ok(Request::Enlist(id, request)) => {
             encode(Held::with(broker, &id, |held| Box::pin(held.enlist(&request))).await)
         }
-        Ok(Request::Doom(id, instance)) => {
-            encode(Held::with(broker, &id, |held| Box::pin(held.doom(instance))).await)
-        }
+        Ok(Request::Doom(id, tie)) => encode(Held::with(broker, &id, |held| Box::pin(held.doom(&tie))).await),
         Ok(Request::FindWriters(partitions)) => encode(own_writers(broker, &partitions).await),
         Err(error) => encode::<()>(Err(Failure::of_store(error))),
     }

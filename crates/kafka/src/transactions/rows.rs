@@ -42,7 +42,8 @@ pub struct StoredId {
     pub previous: Option<ProducerEpoch>,
     pub timeout: Duration,
     /// Where each partition's sequence numbers go on, after this epoch's earlier transactions. Any other begins at 0.
-    pub sequences: BTreeMap<PartitionId, i32>,
+    /// They are under their topic's name, since a producer goes on counting if a topic is made again.
+    pub sequences: BTreeMap<String, BTreeMap<u32, i32>>,
     pub last: Option<StoredTxn>,
     pub changed_at: Timestamp,
 }
@@ -115,6 +116,10 @@ impl StoredId {
 
     pub fn open(&self) -> Option<&StoredTxn> {
         self.last.as_ref().filter(|txn| matches!(txn.stage, Stage::Open | Stage::Doomed))
+    }
+
+    pub fn next_sequence(&self, topic: &str, partition: u32) -> Option<i32> {
+        self.sequences.get(topic)?.get(&partition).copied()
     }
 
     pub fn is_ending(&self) -> bool {

@@ -156,6 +156,9 @@ impl Writes {
         let request = Enlist { claim: self.claim.clone(), may_add: self.may_add, partitions, shard: None };
         let followed =
             Vec::from_iter(batches.iter().map(|it| broker.partitions.get(&it.topic, it.partition)));
+        // A topic that is not followed yet may have been deleted long ago, and would spoil the transaction.
+        let unknown = followed.iter().filter(|it| !matches!(it.known_end(), Ok(Some(_))));
+        try_join_all(unknown.map(|it| it.true_end())).await?;
         let ends = async { Ok(try_join_all(followed.iter().map(|it| it.true_end())).await?) };
         let enlisted = remote::enlist(broker, &self.id, request).map(|it| it.map_err(for_producer));
         let (enlisted, ends) = futures::try_join!(enlisted, ends)?;

@@ -109,6 +109,45 @@ fn a_member_that_waits_for_a_slow_one_keeps_its_session_and_the_slow_one_is_drop
 }
 
 #[test]
+fn a_new_coordinator_waits_neither_for_a_member_that_was_dropped_nor_for_one_that_was_only_joining() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 4).await;
+        let (mut dead, mut slow, mut newcomer) = (site.member(), site.member(), site.member());
+        (slow.rebalance_timeout_ms, slow.session_timeout_ms) = (100_000, 100_000);
+        (dead.session_timeout_ms, newcomer.session_timeout_ms) = (8000, 100_000);
+        let (_dead, mut slow) = site.pair(dead, slow).await;
+        assert_eq!(site.cluster.env.timeout(12 * SECOND, newcomer.join()).await, None);
+        site.kill_coordinator().await;
+        slow.metadata = "something new".into();
+        let assigned = site.cluster.env.timeout(6 * SECOND, slow.rebalance(4)).await;
+        assert_eq!(assigned, Some(Ok(vec![0, 1, 2, 3])));
+    });
+}
+
+/// librdkafka does that when it is closed during a rebalance.
+#[test]
+fn a_member_can_leave_on_the_connection_where_it_waits_to_join() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 4).await;
+        let (mut leaving, mut slow) = site.pair(site.member(), site.member()).await;
+        let mut connection = site.connect(&leaving.coordinator().await).await;
+        leaving.metadata = "something new".into();
+        connection.send(&leaving.join_request(), 9).await.unwrap();
+        world.sleep(SECOND).await;
+        let leave =
+            LeaveGroupRequest::default().with_group_id(leaving.group.clone()).with_member_id(leaving.id);
+        connection.send(&leave, 1).await.unwrap();
+        connection.timeout = SECOND;
+        assert_eq!(
+            answer(connection.receive::<JoinGroupRequest>(9).await.unwrap().error_code),
+            Err(UnknownMemberId)
+        );
+        assert_eq!(connection.receive::<LeaveGroupRequest>(1).await.unwrap().error_code, 0);
+        assert_eq!(slow.rebalance(4).await.unwrap(), [0, 1, 2, 3]);
+    });
+}
+
+#[test]
 fn a_leader_that_never_assigns_is_dropped() {
     World::run(1, |world| async move {
         let site = Site::start(&world, 4).await;

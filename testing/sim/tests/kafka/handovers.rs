@@ -35,6 +35,16 @@ async fn handle(member: &mut Member, producer: &mut Transactor, inputs: i64) {
     producer.send_offsets(member, TOPIC, &[(INPUT, inputs)]).await.unwrap();
 }
 
+/// With the transactional id that follows from what it joins with.
+pub fn thread_of_streams(site: &Site, group: &str) -> (Member, String) {
+    let mut thread = Member::new(&site.cluster, group);
+    let process = 0x0123_4567_89ab_cdef_0123_4567_89ab_cdef_u128.to_be_bytes();
+    let subscription = [&b"\0\x03\0\0\0\x01\0\x02in"[..], b"\0\0\0\x18\0\0\0\x0b\0\0\0\x0b", &process];
+    (thread.protocol, thread.metadata) = ("stream".into(), subscription.concat().into());
+    thread.client_id = Some("any-name-StreamThread-2-consumer".into());
+    (thread, format!("{group}-01234567-89ab-cdef-0123-456789abcdef-2"))
+}
+
 async fn restored(site: &Site) -> i64 {
     values(site, CHANGELOG).await.last().unwrap().parse().unwrap()
 }
@@ -131,13 +141,9 @@ fn offsets_are_unstable_until_their_transaction_ends_and_move_only_if_it_commits
 #[test]
 fn a_lost_thread_of_streams_cannot_commit_a_punctuation_though_it_has_never_sent_offsets() {
     in_both_protocols(async |site, protocol| {
-        let mut thread = Member::new(&site.cluster, "app");
-        let process = 0x0123_4567_89ab_cdef_0123_4567_89ab_cdef_u128.to_be_bytes();
-        let subscription = [&b"\0\x03\0\0\0\x01\0\x02in"[..], b"\0\0\0\x18\0\0\0\x0b\0\0\0\x0b", &process];
-        (thread.protocol, thread.metadata) = ("stream".into(), subscription.concat().into());
-        thread.client_id = Some("any-name-StreamThread-2-consumer".into());
+        let (mut thread, id) = thread_of_streams(site, "app");
         thread.rebalance(1).await.unwrap();
-        let mut producer = started(site, "app-01234567-89ab-cdef-0123-456789abcdef-2", protocol).await;
+        let mut producer = started(site, &id, protocol).await;
         producer.send(TOPIC, CHANGELOG, &["100"]).await.unwrap();
 
         let mut successor = Member::new(&site.cluster, "app");

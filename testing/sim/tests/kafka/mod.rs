@@ -6,6 +6,7 @@ mod compaction;
 mod groups;
 mod handovers;
 mod limits;
+mod made_again;
 mod native;
 mod offsets;
 mod producers;

@@ -13,6 +13,7 @@ use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::*;
 
 use super::calls::{creation, metadata};
+use super::handovers::thread_of_streams;
 use super::site::{LITTLE_MEMORY, Site, TOPIC, numbered};
 use crate::rig::SECOND;
 
@@ -276,6 +277,25 @@ fn a_transactional_id_belongs_to_the_first_client_that_uses_it() {
         };
         assert_eq!((list(&mut owner).await, list(&mut other).await), (1, 0));
         owner.commit().await.unwrap();
+    });
+}
+
+#[test]
+fn a_member_that_leaves_stops_only_a_transaction_of_its_own_client() {
+    World::run(1, |world| async move {
+        let site = secure_site(&world).await;
+        for (client, expected) in [("stranger", Ok(())), ("owner", Err(ProducerFenced))] {
+            let (mut thread, id) = thread_of_streams(&site, client);
+            let mut producer = Transactor::new(&site.cluster, &id, Protocol::New);
+            producer.coordinator.token = Some(site.token("owner", &[(Right::Write, TOPIC)]).await.reveal());
+            producer.init().await.unwrap();
+            producer.send(TOPIC, 0, &["own"]).await.unwrap();
+            thread.token = Some(site.token(client, &[(Right::Read, "other")]).await.reveal());
+            thread.rebalance(1).await.unwrap();
+            thread.leave().await.unwrap();
+            world.sleep(SECOND).await;
+            assert_eq!(producer.commit().await, expected, "{client}");
+        }
     });
 }
 

@@ -4,6 +4,8 @@ use anabranch_client::{Retention, StreamSettings};
 use anabranch_records::Batch;
 use anabranch_sim::kafka::{self, Connection, Protocol, Transactor, batch, fetch_request};
 
+use anabranch_world::Impairment;
+
 use super::*;
 
 const TOPIC: &str = "orders";
@@ -113,4 +115,62 @@ fn a_transaction_that_began_before_a_restore_is_not_called_committed_unless_the_
             assert_eq!(values, ["kept", "kept", "new", "new"]);
         });
     }
+}
+
+/// The cut's orders reach the coordinator's host late, and the topic's at once.
+#[test]
+fn a_backup_that_has_a_groups_commit_has_the_output_that_came_before_it() {
+    World::run(1, async |world| {
+        let old = Deployment::start(&world, Tuning { hosts: 3, ..with_listeners() }).await;
+        let client = old.client().await;
+        client.create_topic(TOPIC, 1, None, Default::default()).await.unwrap();
+        let seeds = Vec::from_iter(old.host_addresses().iter().map(kafka::address_beside));
+        let cluster = kafka::Cluster { env: world.env(), seeds: seeds.clone() };
+        let (leader, mut groups) = (cluster.leader(TOPIC, 0).await, (0..).map(|it| format!("group-{it}")));
+        let (mut member, coordinator) = loop {
+            let member = kafka::Member::new(&cluster, &groups.next().unwrap());
+            match member.coordinator().await {
+                coordinator if coordinator != leader => break (member, coordinator),
+                _ => {}
+            }
+        };
+        member.commit(TOPIC, &[(0, 0)]).await.unwrap();
+        let slow = old.hosts().swap_remove(seeds.iter().position(|it| *it == coordinator).unwrap());
+        let late = Impairment { delay: SECOND / 8, ..Default::default() };
+        old.controllers.iter().for_each(|controller| world.impair(&controller.node, &slow.node, late));
+        // This coordinator hears from the controller through another host.
+        let host = &old.host_addresses()[seeds.iter().position(|it| *it == leader).unwrap()];
+        let settings =
+            anabranch_kafka::Settings { advertised: coordinator, ..kafka::settings(host, 4 << 20) };
+        let twin = world.node("twin").address(9092);
+        let own = twin.clone();
+        old.cluster
+            .add("twin", move |env, registry| kafka::serve(env, registry, own.clone(), settings.clone()));
+        let copy = async {
+            world.sleep(SECOND).await;
+            loop {
+                let output = produce(&old, "output").await;
+                let request = member.commit_request(TOPIC, &[(0, output + 1)]);
+                if let Ok(mut connection) = cluster.connect(&twin).await {
+                    connection.call(&request, 8).await.ok();
+                }
+            }
+        };
+        let backup = tokio::select! {
+            biased;
+            backup = async { world.sleep(4 * SECOND).await; back_up(&old, &client).await } => backup,
+            () = copy => unreachable!(),
+        };
+
+        let site = promoted(&old, &backup).await;
+        let seeds = site.host_addresses().iter().map(kafka::address_beside).collect();
+        let mut member = kafka::Member::new(&kafka::Cluster { env: world.env(), seeds }, &member.group);
+        assert!(world.count("kafka_commit_awaited_a_cut") > 0);
+        let (committed, outputs) =
+            (member.committed(TOPIC, 0).await.unwrap(), read_from(&site, 0).await.len());
+        assert!(
+            (1..=outputs as i64).contains(&committed),
+            "{committed} is committed, with {outputs} outputs"
+        );
+    });
 }

@@ -31,6 +31,8 @@ pub struct TopicDescription {
     pub first_offsets: Vec<i64>,
     /// If they have, and it was asked for: a few cuts that the head could move to, oldest first and ever further apart.
     pub cuts: Vec<Position>,
+    /// A cut that includes it, such as a backup's, is still being measured.
+    pub is_being_cut: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
