@@ -137,6 +137,9 @@ def start_kafka(cluster: Cluster, folder: Path) -> str:
     settings |= {"listeners": f"PLAINTEXT://{broker},CONTROLLER://{controller}"}
     settings |= {"controller.listener.names": "CONTROLLER", "controller.quorum.voters": f"1@{controller}"}
     settings |= {"offsets.topic.replication.factor": 1, "offsets.topic.num.partitions": 1}
+    settings |= {
+        f"transaction.state.log.{it}": 1 for it in ["replication.factor", "min.isr", "num.partitions"]
+    }
     settings |= {"log.cleaner.dedupe.buffer.size": 1 << 22, "log.index.size.max.bytes": 1 << 16}
     path = write_settings(folder / "broker", settings)
     subprocess.run(
