@@ -10,7 +10,7 @@
 ## The method
 
 The machines were virtual, taken as they came, and 2 ms apart when idle. Their network is a tunnel on their own cores. Hosts had four cores. Builds were plain, with TLS and etcd.
-Each second, a script on each machine read the kernel's counts for every thread (running, and waiting for a core), the network and the disk, and it timed bare UDP round trips to the others. It took about 3% of a core. The phases come from the benchmark's history.
+Each second, a script on each machine read the kernel's counts for every thread (running, and waiting for a core), the network and the disk, and it timed bare UDP round trips to the others. The phases come from the benchmark's history.
 
 Two tries at the full size with 160 client machines never reached time 0. In both, some of the 311 machines lost their links, and the second showed [faults of ours too](etcd-at-scale.md). So the full size below has two load parts on each of 80 client machines of four cores. The fifth has 32 of three cores, with one part each.
 
@@ -52,7 +52,7 @@ This is what the median machine did at the peak, before the fault, in cores. "Se
 - **At a fifth, machines mostly wait,** for round trips and for the stages' ticks. The long stall was one slow machine: it had 1.7 cores stolen, was given a third container, and kept all three for 13 s as "overloaded". While the zone was out, ledgers had two servers and needed both, so each write waited for the slower.
 - **At the full size the leader is busy.** Its thread was full before the fault, and its bytes grow with the square of the size. After the fault, three leaders in turn were deposed for not answering, and each change stopped moves and commits for 3 to 5 s.
 - **Then the client machines are busy,** since a late write cost more than a prompt one. The generator was itself late with 68% of events, and the backlog outlasted the load by 54 s.
-- **The tail from 124 to 142 s** is the few load parts on machines with over two of four cores stolen.
-- Hosts were never full. Their busiest thread used 0.35 of a core.
+- **Every load part waited for one host** until 124 s. That one still sent 11,000 datagrams a second, three times its usual number, 40 s after the load had ended, so it was busy answering repeats and enquiries. The median host was never full: its busiest thread used 0.35 of a core.
+- **The tail from 124 to 142 s** is the two load parts on the director's machine, which had two of its four cores stolen.
 
 With 930 cores busy at once, these machines' own round trip has a p99 of five times the workload's limit for a write. No store can pass on such a set, but ours need not collapse on it.
