@@ -225,6 +225,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Group {{ $labels.group }} reads more slowly than its stream is written."
+      - alert: AnabranchGroupBehind
+        expr: anabranch_group_lag_seconds > anabranch_group_lag_limit_seconds and anabranch_group_members > 0
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "The oldest unread event of group {{ $labels.group }} has waited {{ $value | humanizeDuration }}. `anabranch group describe` shows which workers are behind."
       - alert: AnabranchGroupAbandoned
         expr: anabranch_group_members == 0 and anabranch_group_lag_bytes > 0
         for: 10m

@@ -47,7 +47,7 @@ from .errors import (
 )
 from .positions import divide_position, join_positions
 from .state import State
-from .values import Autoscale, GroupInfo, KeyState, Outcome, StreamInfo, Timer, WriteCounts
+from .values import Autoscale, GroupInfo, KeyState, MemberInfo, Outcome, StreamInfo, Timer, WriteCounts
 
 TOMBSTONE = Tombstone()
 """Write this as an event's data, to say that its key has been deleted."""
@@ -66,6 +66,7 @@ __all__ = [
     "GroupInfo",
     "InUseError",
     "KeyState",
+    "MemberInfo",
     "NamedWriter",
     "NotAppliedError",
     "Outcome",

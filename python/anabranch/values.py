@@ -71,11 +71,25 @@ class StreamInfo:
 
 
 @dataclass(frozen=True)
+class MemberInfo:
+    """One worker of a stage, with the lag of the keys that it holds.
+
+    `last_commit` is in seconds since 1970, or None if the cluster has none on record.
+    """
+
+    name: str
+    lag_bytes: int
+    lag_seconds: int
+    last_commit: float | None
+
+
+@dataclass(frozen=True)
 class GroupInfo:
     """A stage's reader group. `lag_bytes` estimates what lies past its committed position.
 
     `lag_events` is the same in events, or None if their size is not known yet. The oldest of them has waited
     for at least `lag_seconds`. `sources` has every stream that it reads, of which `stream` is the first.
+    `workers` describes each of `members`. `skipped` has the ids of the events that it is yet to pass over.
     """
 
     name: str
@@ -86,6 +100,8 @@ class GroupInfo:
     lag_seconds: int = field(default=0, compare=False)
     sources: tuple[str, ...] = field(default=(), compare=False)
     has_state: bool = False
+    workers: tuple[MemberInfo, ...] = field(default=(), compare=False)
+    skipped: tuple[str, ...] = ()
 
 
 def _stream_info(summary: dict[str, Any]) -> StreamInfo:
@@ -105,4 +121,16 @@ def _group_info(group: dict[str, Any]) -> GroupInfo:
     members = tuple(member["name"] for member in group["members"])
     sources = tuple(source["stream"] for source in [group, *group["other_sources"]])
     plain = {name: group[name] for name in ("name", "stream", "lag_bytes", "lag_events", "lag_seconds")}
-    return GroupInfo(**plain, members=members, sources=sources, has_state=group["changelog"] is not None)
+    return GroupInfo(
+        **plain,
+        members=members,
+        sources=sources,
+        has_state=group["changelog"] is not None,
+        workers=tuple(map(_member_info, group["members"])),
+        skipped=tuple(f"{it['segment']:016x}-{it['offset']:016x}" for it in group["skipped"]),
+    )
+
+
+def _member_info(member: dict[str, Any]) -> MemberInfo:
+    last_commit = member["last_commit"] and member["last_commit"] / 1e6
+    return MemberInfo(member["name"], member["lag_bytes"], member["lag_seconds"], last_commit)

@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use crate::call::Call;
 use crate::error::{exception, keywords};
-use crate::event::{bytes, since_1970};
+use crate::event::{Event, bytes, since_1970};
 use crate::number::{Number, seconds, timestamp};
 use crate::process::{Local, Process};
 use crate::stream::{Stream, StreamOptions};
@@ -161,6 +161,16 @@ impl Client {
         Ok(Call::new(async move {
             client.reset_group(&name, ResetOptions { to, state, dry_run }).await.map(json)
         }))
+    }
+
+    fn evict_member(&self, group: String, member: String) -> PyResult<Call> {
+        let client = self.get()?;
+        Ok(Call::new(async move { client.evict_member(&group, &member).await }))
+    }
+
+    fn skip_event(&self, group: String, event: String) -> PyResult<Call> {
+        let client = self.get()?;
+        Ok(Call::new(async move { client.skip_event(&group, event.parse()?).await.map(Event::new) }))
     }
 
     fn state_of(&self, group: String, key: &Bound<'_, PyAny>) -> PyResult<Call> {

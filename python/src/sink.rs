@@ -18,6 +18,7 @@ pub struct SinkArguments {
     pub name: Option<String>,
     pub max_batch_events: Number<usize>,
     pub member_timeout: Number<f64>,
+    pub batch_timeout: Option<Number<f64>>,
 }
 
 #[pyclass(frozen, module = "anabranch._native")]

@@ -56,6 +56,7 @@ pub struct StageOptions {
     max_batch_events: Number<usize>,
     transaction_timeout: Number<f64>,
     member_timeout: Number<f64>,
+    batch_timeout: Option<Number<f64>>,
     state_memory_bytes: Number<usize>,
     state_folder: Option<std::path::PathBuf>,
 }
@@ -207,10 +208,17 @@ impl Stream {
             name,
             max_batch_events: Number(max_batch_events),
             member_timeout,
+            batch_timeout,
         } = options;
         let start = self.start(start)?;
-        let options =
-            SinkOptions { slots, start, name, max_batch_events, member_timeout: seconds(member_timeout)? };
+        let options = SinkOptions {
+            slots,
+            start,
+            name,
+            max_batch_events,
+            member_timeout: seconds(member_timeout)?,
+            batch_timeout: batch_timeout.map(seconds).transpose()?,
+        };
         let stream = self.get()?;
         Ok(Call::new(async move { stream.sink(&group, options).await.map(Sink::new) }))
     }
@@ -238,6 +246,7 @@ impl Stream {
             max_batch_events: options.max_batch_events.0,
             transaction_timeout: seconds(options.transaction_timeout)?,
             member_timeout: seconds(options.member_timeout)?,
+            batch_timeout: options.batch_timeout.map(seconds).transpose()?,
             state_memory_bytes: options.state_memory_bytes.0,
             state_folder: options.state_folder,
             // A batch is finished only when Python asks for the next, and all its calls have succeeded.

@@ -43,6 +43,7 @@ mod resumable;
 mod settings;
 mod state;
 mod stream;
+mod stuck_groups;
 #[cfg(test)]
 mod testing;
 mod time_text;
@@ -62,9 +63,9 @@ pub use anabranch_model::{
 };
 pub use anabranch_tls::Credentials;
 pub use anabranch_wire::calls::control::{
-    Cause, ClusterUsage, GroupDescription, Loss, NodeRole, Problem, ScalePlan, SegmentDescription,
-    SourceDescription, StateReset, Status, StreamDescription, StreamSummary, TopicChange, TopicDescription,
-    TopicSettings, TxnStatus, TxnSummary,
+    Cause, ClusterUsage, GroupDescription, Loss, MemberDescription, NodeRole, Problem, ScalePlan,
+    SegmentDescription, SourceDescription, StateReset, Status, StreamDescription, StreamSummary, TopicChange,
+    TopicDescription, TopicSettings, TxnStatus, TxnSummary,
 };
 pub use anabranch_wire::calls::events::Routes;
 pub use anabranch_wire::calls::releases::Releases;

@@ -227,6 +227,12 @@ pub const PAUSE_FOR_HEARTBEATS: Duration = Duration::from_millis(1);
 pub const BATCHES_PER_MEMBER_TIMEOUT: u32 = 10;
 /// A transaction is renewed only between batches, so a batch must be well short of the time between renewals.
 pub const BATCHES_PER_TRANSACTION_TIMEOUT: u32 = 4;
+/// Twice the default timeout of a transaction, which is itself twice the longest that one event should take.
+pub const SHORTEST_DEFAULT_BATCH_TIMEOUT: Duration = Duration::from_secs(120);
+/// In each timeout for a batch. A hang is found up to one part in this many late.
+pub const WATCHDOG_CHECKS: u32 = 16;
+/// A timeout that has grown stays so for this many of itself. A slow event comes round to the worker again well within that.
+pub const LONGER_TIMEOUT_LASTS: u32 = 16;
 /// A renewal is due when the transaction still has as long to live as it has lived.
 pub const RENEWALS_PER_TIMEOUT: u32 = 2;
 /// A lost transaction cuts the worker's window to one part in this many of itself, so a size that commits is soon found.

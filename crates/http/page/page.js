@@ -48,8 +48,8 @@ function show(overview) {
   if (overview.trouble) return showUnknown();
 
   streams = overview.streams;
-  fillTable("groups", ["Group", "Reads", "Members", "Lag"],
-    overview.groups.map((it) => [it.name, it.stream, it.members, size(it.lag_bytes)]));
+  fillTable("groups", ["Group", "Reads", "Members", "Lag", "Oldest unread"],
+    overview.groups.map((it) => [it.name, it.stream, it.members, size(it.lag_bytes), span(it.lag_seconds * 1e6)]));
   fillTable("transactions", ["Transaction", "State", "Handed in", "Age"], overview.transactions.map((it) =>
     [it.id, it.state, `${it.receipts} of ${it.participants}`, span(overview.taken_us - it.began_us)]));
 }

@@ -15,6 +15,12 @@ pub fn group(group: &GroupDescription) -> Value {
     json["position"] = json!(position(group).to_string());
     json["start"] = json!(group.start.clone().map(|start| Token::from(start).to_string()));
     json["other_sources"] = group.other_sources.iter().map(|source| json!(source.stream)).collect();
+    json["skipped"] = group.skipped.iter().map(|event| json!(event.to_string())).collect();
+    json["lag_limit_seconds"] = json!(group.lag_limit_seconds());
+    for (at, member) in group.members.iter().enumerate() {
+        json["members"][at]["last_commit"] = json!(member.last_commit.map(date));
+        json["members"][at]["commit_every"] = json!(member.commit_every.as_secs_f64());
+    }
     json
 }
 

@@ -104,6 +104,21 @@ impl EventId {
     }
 }
 
+impl std::str::FromStr for EventId {
+    type Err = crate::Error;
+
+    fn from_str(text: &str) -> crate::Result<Self> {
+        let number = |digits: &str| <[u8; 8] as hex::FromHex>::from_hex(digits).ok().map(u64::from_be_bytes);
+        let parts = text.split_once('-').and_then(|(segment, offset)| number(segment).zip(number(offset)));
+        let (segment, offset) = parts.ok_or_else(|| {
+            crate::Error::Invalid(
+                "an event's id is two numbers of 16 hexadecimal digits, with a hyphen between".into(),
+            )
+        })?;
+        Ok(Self { segment: SegmentId(segment), offset: Offset(offset) })
+    }
+}
+
 impl fmt::Display for EventId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(str::from_utf8(&self.to_ascii()).expect("it is ASCII"))

@@ -7,7 +7,7 @@ use anabranch_schema::Changes;
 use serde::{Deserialize, Serialize};
 
 use crate::calls::backup::WriterFact;
-use crate::calls::control::ControlCall;
+use crate::calls::control::{Cause, ControlCall};
 use crate::calls::health::HealthCall;
 use crate::calls::log_server::LogServerCall;
 use crate::calls::orders::OrdersCall;
@@ -55,6 +55,21 @@ fn changes() -> Changes {
         .ignores("Beacon")
         .added("CreateStream", "partitions")
         .added("CreateStream", "topic")
+        .added("JoinGroup", "commit_every")
+        .dispensable("JoinGroup", "commit_every")
+        .added("Share", "skipped")
+        .dispensable("Share", "skipped")
+        .added("GroupDescription", "skipped")
+        .dispensable("GroupDescription", "skipped")
+        .added("MemberDescription", "lag_bytes")
+        .dispensable("MemberDescription", "lag_bytes")
+        .added("MemberDescription", "lag_seconds")
+        .dispensable("MemberDescription", "lag_seconds")
+        .added("MemberDescription", "last_commit")
+        .dispensable("MemberDescription", "last_commit")
+        .added("MemberDescription", "commit_every")
+        .dispensable("MemberDescription", "commit_every")
+        .reverted("Cause", "group_behind", |()| Some(Cause::GroupWithoutWorkers))
         .added("PassWork", "restarts")
         .replaced("StreamName", |name: StreamName| name)
         .reverted("StreamName", "", |name: StreamName| Some(name.for_older_clients()))

@@ -348,6 +348,7 @@ impl<'a> Scene<'a> {
                         origin: None,
                         other_sources: Vec::new(),
                         rejoin_of: None,
+                        commit_every: Default::default(),
                     })
                     .await?;
                 *share = caller.subscribe(Poll { member: self.member.clone(), seen: None }).await?;

@@ -2,7 +2,7 @@
 
 use anabranch_client::{GroupDescription, KeyState, ResetOptions, ResetOutcome, ResetTo, StateReset};
 use anabranch_http::group_json::{self, date, group as json, position};
-use anabranch_model::{Error, GroupName, KeyRange, Timestamp};
+use anabranch_model::{Error, EventId, GroupName, KeyRange, MemberName, Timestamp};
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use serde_json::json;
@@ -25,12 +25,21 @@ pub struct Settings {
 enum Action {
     /// Lists the reader groups, and how far behind each is
     List,
-    /// Shows which member has which keys, and the committed position, which `anabranch read --from` takes
+    /// Shows each member's keys, lag and last commit, and the committed position, which `anabranch read --from` takes
     Describe { group: GroupName },
     /// Forgets a group that has no members, with its position and its keyed state
     Delete { group: GroupName },
     /// Moves a group that has no members, so that it reads events again or skips them
     Reset(Reset),
+    /// Gives a hung worker's keys to the others, and aborts its open transaction. It rejoins if its stage goes on
+    Evict { group: GroupName, member: MemberName },
+    /// Has a group pass over exactly one event that it has not committed. Its workers may be running
+    Skip {
+        group: GroupName,
+        /// The event's id, as `anabranch read --json` shows it
+        #[arg(long, value_name = "ID")]
+        event: EventId,
+    },
     /// Shows what a group has committed in its keyed state for one key
     State { group: GroupName, key: String },
 }
@@ -57,7 +66,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         Action::List => output.list(&client.groups().await?, json, HEADING, row),
         Action::Describe { group } => {
             let group = client.group(group.as_str()).await?;
-            output.show(&json(&group), describe(&group))
+            output.show(&json(&group), describe(&group, env.wall_clock()))
         }
         Action::Reset(reset) => {
             let state = reset
@@ -76,6 +85,21 @@ pub fn run(settings: &Settings) -> Result<()> {
             let both = group_json::reset(before.as_ref(), &after, reset.dry_run);
             let text = describe_reset(before.as_ref(), &after, reset.dry_run);
             if reset.dry_run { output.show(&both, text) } else { output.confirm(&both, text) }
+        }
+        Action::Evict { group, member } => {
+            client.evict_member(group.as_str(), member.as_str()).await?;
+            output.confirm(
+                &json!({ "group": group, "evicted": member }),
+                format!("evicted {member} from {group}"),
+            )
+        }
+        Action::Skip { group, event } => {
+            let skipped = client.skip_event(group.as_str(), *event).await?;
+            let (key, bytes) = (skipped.key().escape_ascii(), skipped.payload().len());
+            let text = format!(
+                "{group} will pass over the event {event}, which has the key \"{key}\" and {bytes} bytes"
+            );
+            output.confirm(&json!({ "group": group, "skipped": event.to_string() }), text)
         }
         Action::State { group, key } => {
             let missing = || Error::NotFound(format!("state for the key {key:?} in group {group}"));
@@ -122,18 +146,23 @@ fn describe_state(KeyState { value, expires_at, timers }: &KeyState) -> String {
     Vec::from_iter(lines.chain(timers.iter().map(|&at| format!("timer: {}", date(at))))).join("\n")
 }
 
-fn describe(group: &GroupDescription) -> String {
+fn describe(group: &GroupDescription, now: Timestamp) -> String {
     let members = group.members.iter().map(|member| {
         let width: u64 = member.ranges.iter().map(|range| range.width()).sum();
         let share = 100.0 * width as f64 / KeyRange::ALL.width() as f64;
         let waiting = if member.waiting { ", waiting for more" } else { "" };
+        let last_commit =
+            member.last_commit.map_or("-".into(), |at| format!("{} s ago", now.since(at).as_secs()));
         format!(
-            "{}\t{}\t{share:.1}%{waiting}\t{}",
+            "{}\t{}\t{share:.1}%{waiting}\t{}\t{}\t{last_commit}\t{}",
             member.name,
             member.generation,
+            size(member.lag_bytes),
+            member.lag_seconds,
             joined(&member.ranges, ",")
         )
     });
-    let members = table("MEMBER\tGENERATION\tSHARE\tKEYS", members);
-    format!("{}\n\n{members}\n\nposition: {}", table(HEADING, [row(group)]), position(group))
+    let members = table("MEMBER\tGENERATION\tSHARE\tLAG\tSECONDS\tLAST COMMIT\tKEYS", members);
+    let skipped = String::from_iter(group.skipped.iter().map(|event| format!("to be skipped: {event}\n")));
+    format!("{}\n\n{members}\n\n{skipped}position: {}", table(HEADING, [row(group)]), position(group))
 }

@@ -90,6 +90,7 @@ fn every_cause_of_a_problem_has_an_alert() {
             Cause::LogFilling => "LogFilling",
             Cause::Throttled => "Throttling",
             Cause::GroupWithoutWorkers => "GroupAbandoned",
+            Cause::GroupBehind => "GroupBehind",
             _ => {
                 assert!(named.contains(name), "no alert covers {name}");
                 continue;

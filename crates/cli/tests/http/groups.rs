@@ -10,6 +10,7 @@ use crate::http::security::{secure_site, showing, token};
 use crate::http::site;
 
 const RESET: &str = "POST /v1/groups/g/reset";
+const SKIP: &str = "POST /v1/groups/g/skip";
 const YEAR_2100: Timestamp = Timestamp(4_102_444_800_000_000);
 
 /// The one worker of the group `g`, which has committed one event, and state under two keys.
@@ -27,6 +28,56 @@ pub fn stage(site: &Site) -> Worker {
         anyhow::Ok(worker)
     };
     site.run(run).unwrap()
+}
+
+/// As [`stage`], with what puts its worker's name and its event's id into a body of the tour.
+pub fn stage_for_tour(site: &Site) -> (Worker, impl Fn(&str) -> String + use<>) {
+    let worker = stage(site);
+    let find = async {
+        let mut reader = site.client.stream("in").await?.reader(Default::default()).await?;
+        anyhow::Ok((
+            site.client.group("g").await?.members.remove(0).name,
+            reader.next_event().await?.unwrap().id(),
+        ))
+    };
+    let (member, event) = site.run(find).unwrap();
+    (worker, move |body| body.replace("MEMBER", member.as_str()).replace("EVENT", &event.to_string()))
+}
+
+#[test]
+fn a_skip_is_listed_until_the_group_has_passed_it_and_its_repeat_succeeds_even_then() {
+    let site = site();
+    let (api, mut worker) = (Api::at(&site, 0), stage(&site));
+    assert!(api.succeeds("GET /v1/groups/g", "")["members"][0]["last_commit"].is_string());
+    let write = async {
+        let stream = site.client.stream("in").await?;
+        stream.writer().write("card", "poison").await?.await?;
+        let poison = stream.latest("card").await?.unwrap().id().to_string();
+        stream.writer().write("card", "2").await?.await?;
+        anyhow::Ok(poison)
+    };
+    let poison = site.run(write).unwrap();
+    let (once, body) =
+        (format!("{SKIP}?request_id={}", api.request_id()), json!({ "event": poison }).to_string());
+    api.succeeds(&once, &body);
+    assert_eq!(api.succeeds("GET /v1/groups/g", "")["skipped"], json!([poison]));
+    let work = async {
+        // The first step may come before the worker has heard that it was evicted.
+        loop {
+            let payloads =
+                Vec::from_iter(worker.next_batch().await?.into_iter().map(|it| it.payload().to_vec()));
+            if worker.commit().await.is_ok() {
+                return anyhow::Ok(payloads);
+            }
+        }
+    };
+    assert_eq!(site.run(work).unwrap(), [b"2"]);
+    assert_eq!(api.succeeds("GET /v1/groups/g", "")["skipped"], json!([]));
+    api.succeeds(&once, &body);
+    api.fails(&format!("{SKIP}?request_id={}", api.request_id()), &body, 400, "refused");
+    api.fails(SKIP, &body, 400, "refused");
+    api.fails(SKIP, r#"{"event": "7"}"#, 400, "refused");
+    api.fails("POST /v1/groups/g/evict", r#"{"member": "nobody"}"#, 404, "refused");
 }
 
 #[test]
@@ -79,10 +130,11 @@ fn a_reset_needs_a_stopped_group_and_a_word_on_its_state_and_takes_effect_once()
 #[test]
 fn a_group_is_closed_to_strangers_and_to_mere_readers_of_its_source() {
     let site = secure_site();
-    site.run(stage(&site).leave()).unwrap();
+    let (_worker, fill_in) = stage_for_tour(&site);
     let [reader, admin] = [Right::Read, Right::Admin]
         .map(|right| showing(&site, Role::Host, Some(&token(&site, "someone", right, "in").reveal())));
     for (request, body) in GROUPS_TOUR {
+        let body = &*fill_in(body);
         showing(&site, Role::Host, None).fails(request, body, 401, "refused");
         match request {
             "GET /v1/groups" => assert_eq!(reader.succeeds(request, body)["groups"], json!([])),

@@ -131,11 +131,13 @@ pub const TOUR: [(&str, &str); 17] = [
 ];
 
 /// The same for groups.
-pub const GROUPS_TOUR: [(&str, &str); 5] = [
+pub const GROUPS_TOUR: [(&str, &str); 7] = [
     ("GET /v1/groups", ""),
     ("GET /v1/groups/g", ""),
     ("GET /v1/groups/g/state?key=card", ""),
+    ("POST /v1/groups/g/evict", r#"{"member": "MEMBER"}"#),
     ("POST /v1/groups/g/reset", r#"{"to": "head", "state": "keep", "dry_run": false}"#),
+    ("POST /v1/groups/g/skip", r#"{"event": "EVENT"}"#),
     ("DELETE /v1/groups/g", ""),
 ];
 
@@ -147,8 +149,9 @@ fn the_server_does_all_that_the_document_describes_and_says_only_what_it_allows(
     api.request_id();
     let mut called = BTreeSet::from([NEW_REQUEST_ID.into()]);
     let mut generation = String::new();
-    site.run(crate::http::groups::stage(&site).leave()).unwrap();
+    let (_worker, fill_in) = crate::http::groups::stage_for_tour(&site);
     for (request, body) in TOUR.into_iter().chain(GROUPS_TOUR) {
+        let body = &*fill_in(body);
         let request = &request.replace("0-0", &generation);
         let (answer, operation) = (api.succeeds(request, body), operation(request));
         let content =

@@ -334,6 +334,7 @@ impl Scene {
                 origin: None,
                 other_sources: Vec::new(),
                 rejoin_of: None,
+                commit_every: Default::default(),
                 timeout: AN_HOUR,
             })
         };
@@ -363,6 +364,17 @@ impl Scene {
                 }),
                 OF_GROUP,
             ),
+            (
+                Request::of(SkipEvent {
+                    request_id: self.request_id,
+                    group: member().group,
+                    stream: Default::default(),
+                    event: Default::default(),
+                    key_hash: anabranch_model::KeyHash(0),
+                }),
+                OF_GROUP,
+            ),
+            (Request::of(EvictMember { member: member() }), OF_GROUP),
             (Request::of(LeaveGroup { member: member() }), OF_GROUP),
             (join(member().group), &[Reader]),
             (Request::of(DeleteGroup { request_id: self.request_id, group: member().group }), OF_GROUP),

@@ -47,7 +47,7 @@ impl Worker {
     /// before its next batch is given up too. If this is cancelled, the commit goes on. Call it again then for the answer,
     /// and also if it was not applied or has an unknown outcome.
     pub async fn commit(&mut self) -> Result<Option<CommitNumber>> {
-        self.commit_and_wait().await.map_err(|failure| failure.error)
+        self.member.activity().clone().during(self.commit_and_wait()).await.map_err(|failure| failure.error)
     }
 
     async fn commit_and_wait(&mut self) -> Result<Option<CommitNumber>, Failure> {
@@ -101,7 +101,7 @@ impl Worker {
     /// If the commit then fails, the work since is given up with it: the next tick comes at once, its commit is
     /// [`Error::Aborted`], and all the input comes again. Any error but an abort is also returned by the worker's next call.
     pub async fn start_commit(&mut self) -> Result<PendingCommit> {
-        self.commit_or_overlap().await.map_err(|failure| failure.error)
+        self.member.activity().clone().during(self.commit_or_overlap()).await.map_err(|failure| failure.error)
     }
 
     async fn commit_or_overlap(&mut self) -> Result<PendingCommit, Failure> {
@@ -246,7 +246,7 @@ impl Worker {
         self.rewind(had_input);
         async move {
             if let Some(transaction) = &mut self.aborting {
-                transaction.abort().await?;
+                self.member.activity().clone().during(transaction.abort()).await?;
                 self.aborting = None;
             }
             Ok(())

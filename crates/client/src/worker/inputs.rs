@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use anabranch_model::{KeyRange, Position, Result, StreamId, StreamName};
+use anabranch_model::{EventId, KeyRange, Position, Result, StreamId, StreamName};
 use anabranch_wire::calls::control::{Advance, GroupDescription, Membership, Share};
 use futures::future::select_all;
 
@@ -55,11 +55,20 @@ impl Positions {
     }
 }
 
-/// The one whose turn it is comes first.
-pub struct Inputs(VecDeque<(Stream, Reader)>);
+pub struct Inputs {
+    /// The one whose turn it is comes first.
+    readers: VecDeque<(Stream, Reader)>,
+    /// As in the latest share.
+    pub skipped: Vec<EventId>,
+}
 
 impl Inputs {
-    pub fn new(sources: &[&Stream], from: &Positions, options: &WorkerOptions) -> Self {
+    pub fn new(
+        sources: &[&Stream],
+        from: &Positions,
+        skipped: Vec<EventId>,
+        options: &WorkerOptions,
+    ) -> Self {
         let open = |&source: &&Stream| {
             let position = from.of_stream(source.id());
             let reading = ReadOptions {
@@ -70,19 +79,19 @@ impl Inputs {
             };
             (source.clone(), Reader::new(source, position.clone(), reading, Some(options.clock())))
         };
-        Self(sources.iter().map(open).collect())
+        Self { readers: sources.iter().map(open).collect(), skipped }
     }
 
     pub fn position(&self) -> Positions {
-        Positions(self.0.iter().map(|(_, reader)| reader.position()).collect())
+        Positions(self.readers.iter().map(|(_, reader)| reader.position()).collect())
     }
 
     pub fn keys(&self) -> Vec<KeyRange> {
-        position::keys(&self.0[0].1.position())
+        position::keys(&self.readers[0].1.position())
     }
 
     pub fn seek(&mut self, to: &Positions) {
-        self.0.iter_mut().for_each(|(source, reader)| reader.seek(to.of_stream(source.id())));
+        self.readers.iter_mut().for_each(|(source, reader)| reader.seek(to.of_stream(source.id())));
     }
 
     /// Safe to cancel.
@@ -90,16 +99,31 @@ impl Inputs {
         &mut self,
         limit: impl Fn() -> BatchLimit + Copy,
     ) -> Result<(StreamName, Vec<StoredEvent>)> {
-        let (events, index) = match self.0.len() {
-            1 => (self.0[0].1.next(limit).await, 0),
-            _ => {
-                let (events, index, _) =
-                    select_all(self.0.iter_mut().map(|it| Box::pin(it.1.next(limit)))).await;
-                (events, index)
+        loop {
+            let (events, index) = match self.readers.len() {
+                1 => (self.readers[0].1.next(limit).await, 0),
+                _ => {
+                    let (events, index, _) =
+                        select_all(self.readers.iter_mut().map(|it| Box::pin(it.1.next(limit)))).await;
+                    (events, index)
+                }
+            };
+            let source = self.readers[index].0.name().clone();
+            self.readers.rotate_left(index + 1);
+            let mut events = events?.expect("a worker reads for ever");
+            drop_skipped(&mut events, &self.skipped);
+            if !events.is_empty() {
+                return Ok((source, events));
             }
-        };
-        let source = self.0[index].0.name().clone();
-        self.0.rotate_left(index + 1);
-        Ok((source, events?.expect("a worker reads for ever")))
+        }
+    }
+}
+
+/// `skipped` is in order.
+pub fn drop_skipped(events: &mut Vec<StoredEvent>, skipped: &[EventId]) {
+    if !skipped.is_empty() {
+        for event in events.extract_if(.., |event| skipped.binary_search(&event.id()).is_ok()) {
+            tracing::warn!("passing over the event {}, as an operator has asked", event.id());
+        }
     }
 }

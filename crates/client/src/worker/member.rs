@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::start;
+use super::watchdog::{Activity, BatchTimeout, Watchdog};
 use crate::resumable::Resumable;
 use crate::transport::{Hosts, Wait};
 use crate::tuning::NEVER;
@@ -30,20 +31,27 @@ pub struct Member {
     /// How to join again. `None` once that has been refused.
     rejoin: Option<Box<JoinGroup>>,
     rejoining: Resumable<Result<(Self, Share)>>,
+    batch_timeout: BatchTimeout,
+    watchdog: Watchdog,
     _polling: Task,
 }
 
+/// How a member joins its group.
+pub struct Terms {
+    /// `None` draws one.
+    pub name: Option<String>,
+    pub start: Start,
+    pub timeout: Duration,
+    pub batch_timeout: BatchTimeout,
+    pub commit_every: Duration,
+    /// A sink's group must also record a start at the head as a position.
+    pub is_sink: bool,
+}
+
 impl Member {
-    /// Without a name, it draws one. A sink's group must also record a start at the head as a position.
     #[anabranch_platform::boxed]
-    pub async fn join(
-        sources: &[&Stream],
-        group: GroupName,
-        name: Option<String>,
-        start: Start,
-        timeout: Duration,
-        is_sink: bool,
-    ) -> Result<(Self, Share)> {
+    pub async fn join(sources: &[&Stream], group: GroupName, terms: Terms) -> Result<(Self, Share)> {
+        let Terms { name, start, timeout, batch_timeout, commit_every, is_sink } = terms;
         sources.iter().try_for_each(|source| source.require_not_topic())?;
         let (source, hosts) = (sources[0], sources[0].hosts());
         for other in &sources[1..] {
@@ -70,8 +78,9 @@ impl Member {
                 timeout,
                 other_sources: sources[1..].iter().map(|it| it.id()).zip(starts).collect(),
                 rejoin_of: None,
+                commit_every,
             };
-            Self::join_with(hosts, request).map_err(cut_short)
+            Self::join_with(hosts, request, batch_timeout).map_err(cut_short)
         };
         let asked = match &start {
             Start::Head => Some(source.head().await?),
@@ -96,14 +105,17 @@ impl Member {
     pub async fn rejoin(&mut self) -> Result<()> {
         let Membership { group, member, .. } = self.membership.clone();
         while let Some(request) = &self.rejoin {
-            let (hosts, request) = (self.hosts.clone(), request.clone());
-            let join = || async move { Self::join_with(&hosts, *request).await };
+            let (hosts, request, batch_timeout) = (self.hosts.clone(), request.clone(), self.batch_timeout);
+            let join = || async move { Self::join_with(&hosts, *request, batch_timeout).await };
             match self.rejoining.run(&self.hosts.env, join).await {
-                Ok((joined, _)) => {
+                Ok((mut joined, _)) => {
                     tracing::warn!(
-                        "{member} was silent past its timeout, and has joined group {group} again"
+                        "{member} had timed out or been evicted, and has joined group {group} again"
                     );
                     self.hosts.env.count("member_rejoined");
+                    // The call that is waiting for this reports to the first watchdog.
+                    self.activity().on_rejoin(&joined.membership);
+                    std::mem::swap(&mut self.watchdog, &mut joined.watchdog);
                     // Work that is still open has one of the old attempts.
                     *self = Self { last_attempt: self.last_attempt, ..joined };
                     return Ok(());
@@ -117,7 +129,11 @@ impl Member {
         Err(Error::Replaced { group, member })
     }
 
-    async fn join_with(hosts: &Arc<Hosts>, request: JoinGroup) -> Result<(Self, Share)> {
+    async fn join_with(
+        hosts: &Arc<Hosts>,
+        request: JoinGroup,
+        batch_timeout: BatchTimeout,
+    ) -> Result<(Self, Share)> {
         // The controller answers a poll after this long, if it has no news sooner.
         let wait = Wait::Expected(request.timeout.min(NEVER) / 3);
         let numbered = |request_id| JoinGroup { request_id, ..request.clone() };
@@ -138,6 +154,8 @@ impl Member {
         Ok((
             Self {
                 hosts: hosts.clone(),
+                batch_timeout,
+                watchdog: Watchdog::start(hosts, &membership, batch_timeout),
                 membership,
                 shares,
                 confirmed_at,
@@ -150,6 +168,10 @@ impl Member {
             },
             share,
         ))
+    }
+
+    pub fn activity(&self) -> &Arc<Activity> {
+        &self.watchdog.activity
     }
 
     /// Once the controller has seen it, late copies of the earlier ones begin nothing.

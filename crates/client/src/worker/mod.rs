@@ -25,6 +25,7 @@ mod sink_start;
 mod slow_start;
 mod spare;
 mod start;
+mod watchdog;
 
 use std::time::{Duration, Instant};
 
@@ -49,7 +50,7 @@ use held::{Held, Reads, Release};
 use idle_time::IdleTime;
 use inputs::{Inputs, Positions};
 pub use keyed::{LentState, State};
-use member::Member;
+use member::{Member, Terms};
 pub(crate) use options::TickClock;
 pub use options::{CommitMode, WorkerOptions};
 use overlap::InFlight;
@@ -60,6 +61,7 @@ use scope::Scope;
 pub use sink::{Sink, SinkBatch, SinkOptions};
 use slow_start::SlowStart;
 use spare::Spares;
+use watchdog::BatchTimeout;
 
 use crate::tuning::{LONGEST_EXACT_INTERVAL, NEVER, PAUSE_FOR_HEARTBEATS};
 
@@ -190,9 +192,15 @@ impl Worker {
         if options.mode == CommitMode::Worker {
             options.origin.get_or_insert_with(|| Timestamp(hosts.env.random()));
         }
-        let (name, start) = (options.name.take(), std::mem::take(&mut options.start));
-        let (member, share) =
-            Member::join(sources, group, name, start, options.member_timeout, false).await?;
+        let terms = Terms {
+            name: options.name.take(),
+            start: std::mem::take(&mut options.start),
+            timeout: options.member_timeout,
+            batch_timeout: BatchTimeout::new(options.batch_timeout, options.transaction_timeout)?,
+            commit_every: options.commit_every,
+            is_sink: false,
+        };
+        let (member, share) = Member::join(sources, group, terms).await?;
         let (position, Share { version, wanted, .. }) = (Positions::of(&share), share.clone());
         let mut state = StateStore::new(hosts, &member.membership, &options);
         state.grant(&position::keys(&share.position), share.has_state);
@@ -205,7 +213,7 @@ impl Worker {
             is_releasing: false,
             asking: Resumable::default(),
             is_stale: false,
-            reader: Inputs::new(sources, &position, &options),
+            reader: Inputs::new(sources, &position, share.skipped, &options),
             committed: Some(position),
             state,
             reads: Reads::None,
@@ -235,10 +243,11 @@ impl Worker {
     /// commit goes on if this is cancelled. A write after a cancellation needs [`WorkerOptions::explicit_finish`], since the
     /// worker could not otherwise tell it from late output for a batch that it has committed.
     pub async fn next_batch(&mut self) -> Result<Batch> {
+        let activity = self.member.activity().clone();
         loop {
-            match self.next_step().await? {
+            match activity.clone().during(self.next_step()).await? {
                 Step::Events(events) => return Ok(events),
-                Step::Tick(_) => self.commit_or_redo().await?,
+                Step::Tick(_) => activity.clone().during(self.commit_or_redo()).await?,
             }
         }
     }
@@ -246,7 +255,7 @@ impl Worker {
     /// As [`Worker::next_batch`], but leaves commits to the caller. No tick comes while nothing is uncommitted. Safe
     /// to cancel.
     pub async fn step(&mut self) -> Result<Step> {
-        let step = self.next_step().await?;
+        let step = self.member.activity().clone().during(self.next_step()).await?;
         if let (Step::Tick(_), Scope::Waiting) = (&step, &self.scope) {
             self.scope = Scope::Free;
         }
@@ -372,7 +381,7 @@ impl Worker {
             renewal.during(transaction.store_by(end)).await;
         }
         // Whatever has gone wrong, the commit will tell.
-        self.flush().await.ok();
+        self.flush_work().await.ok();
         self.slow_start.on_flushed(env.now(), self.is_throttled());
         self.work.iter_mut().for_each(|work| work.idle.on_flushed(env.now()));
     }
@@ -455,6 +464,7 @@ impl Worker {
             self.state.grant(&position::keys(&share.position), share.has_state);
             self.committed = Some(committed.extended(&position));
             self.reader.seek(&self.reader.position().extended(&position));
+            self.reader.skipped = share.skipped;
             (self.version, self.wanted, self.release) = (share.version, share.wanted, Release::Early);
             return Ok(true);
         }
@@ -481,7 +491,7 @@ impl Worker {
         self.reader.seek(&position);
         self.state.grant(&position::keys(&share.position), share.has_state);
         self.owed.on_position(&position);
-        self.release = Release::Early;
+        (self.release, self.reader.skipped) = (Release::Early, share.skipped);
         (self.version, self.wanted, self.committed) = (share.version, share.wanted, Some(position));
     }
 

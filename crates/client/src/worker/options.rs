@@ -41,6 +41,12 @@ pub struct WorkerOptions {
     /// A worker that the store has not heard from for this long loses its keys. Its heartbeats are tasks of the client's
     /// runtime, so no one event may block all of that runtime's threads for so long.
     pub member_timeout: Duration,
+    /// A worker whose stage neither writes nor asks for a batch for this long has hung. It gives its keys to the others,
+    /// and rejoins if the stage goes on. Time spent waiting for input or for the store does not count.
+    ///
+    /// `None` is two minutes, or twice `transaction_timeout` if that is longer. It then grows for a stage that proves to
+    /// be only slow, so that no event is too slow for every worker.
+    pub batch_timeout: Option<Duration>,
     /// How often to commit a position that has moved only past other workers' events, or past sealed segments.
     /// Otherwise retention, whose rounds are 5 s apart, might overtake it. In [`CommitMode::Stage`] that waits for a tick.
     pub idle_commit_every: Duration,
@@ -68,6 +74,7 @@ impl Default for WorkerOptions {
             max_batch_events: 500,
             transaction_timeout: Duration::from_secs(60),
             member_timeout: Duration::from_secs(10),
+            batch_timeout: None,
             idle_commit_every: Duration::from_secs(5),
             buffer_bytes: ReadOptions::default().buffer_bytes,
             explicit_finish: false,

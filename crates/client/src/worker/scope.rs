@@ -46,6 +46,7 @@ impl Worker {
         work.tick.events += count as u64;
         work.timers.extend_from_slice(&timers);
         work.unfinished += 1;
+        self.member.activity().on_batch(&events);
         let timers_bytes = timers.iter().map(|timer| EventHeader::BYTES + timer.key.len());
         let bytes = events.iter().map(|event| event.encoded().len()).chain(timers_bytes).sum();
         let (progress, given_at) = (Arc::<Progress>::default(), self.source.hosts().env.now());

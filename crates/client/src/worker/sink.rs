@@ -12,13 +12,15 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Error, GroupName, KeyRange, Position, Result, Token};
+use anabranch_model::{Error, EventId, GroupName, KeyRange, Position, Result, Token};
 use anabranch_platform::Task;
 use anabranch_wire::calls::control::{Advance, Ancestor, Begin, Membership, Rewind};
 use futures::FutureExt;
 
-use super::member::{Member, share_now};
+use super::inputs::drop_skipped;
+use super::member::{Member, Terms, share_now};
 use super::sink_start;
+use super::watchdog::BatchTimeout;
 use crate::reader::BatchLimit;
 use crate::transport::{Hosts, Probe};
 use crate::tuning::{MAX_SINK_SLOTS, SINK_CHECK_INTERVAL};
@@ -34,12 +36,14 @@ pub struct SinkOptions {
     pub name: Option<String>,
     pub max_batch_events: usize,
     pub member_timeout: Duration,
+    pub batch_timeout: Option<Duration>,
 }
 
 impl Default for SinkOptions {
     fn default() -> Self {
-        let WorkerOptions { name, start, max_batch_events, member_timeout, .. } = WorkerOptions::default();
-        Self { slots: 16, start, name, max_batch_events, member_timeout }
+        let WorkerOptions { name, start, max_batch_events, member_timeout, batch_timeout, .. } =
+            WorkerOptions::default();
+        Self { slots: 16, start, name, max_batch_events, member_timeout, batch_timeout }
     }
 }
 
@@ -58,6 +62,7 @@ pub struct Sink {
     member: Member,
     version: Option<u64>,
     keys: Vec<KeyRange>,
+    skipped: Vec<EventId>,
     /// Each slot's keys.
     slots: Vec<KeyRange>,
     /// The next transaction takes every slot's row, since some may be empty.
@@ -76,15 +81,22 @@ pub struct Sink {
 
 impl Sink {
     pub(crate) async fn join(source: &Stream, group: GroupName, options: SinkOptions) -> Result<Self> {
-        let SinkOptions { slots, start, name, max_batch_events, member_timeout } = options;
+        let SinkOptions { slots, start, name, max_batch_events, member_timeout, batch_timeout } = options;
         if !(1..=MAX_SINK_SLOTS).contains(&slots) || max_batch_events == 0 {
             return Err(Error::Invalid(format!(
                 "a sink has 1 to {MAX_SINK_SLOTS} slots, and batches of at least one event"
             )));
         }
         let ancestors = position::ancestors_of(source).await?;
-        let (member, share) =
-            Member::join(&[source], group.clone(), name, start, member_timeout, true).await?;
+        let terms = Terms {
+            name,
+            start,
+            timeout: member_timeout,
+            batch_timeout: BatchTimeout::new(batch_timeout, Duration::ZERO)?,
+            commit_every: SINK_CHECK_INTERVAL,
+            is_sink: true,
+        };
+        let (member, share) = Member::join(&[source], group.clone(), terms).await?;
         if share.has_state {
             // If this fails, the member times out.
             _ = member.leave().await;
@@ -98,6 +110,7 @@ impl Sink {
             member,
             version: None,
             keys: Vec::new(),
+            skipped: Vec::new(),
             slots: KeyRange::ALL.divide(slots).collect(),
             needs_all_rows: true,
             start: None,
@@ -113,6 +126,10 @@ impl Sink {
     /// Waits until it is time for a transaction, and gives the slots whose rows that must lock, in order. At first, and
     /// after an empty row, those are all the slots. Safe to cancel.
     pub async fn ready(&mut self) -> Result<Vec<u32>> {
+        self.member.activity().clone().during(self.await_work()).await
+    }
+
+    async fn await_work(&mut self) -> Result<Vec<u32>> {
         let env = self.source.hosts().env.clone();
         loop {
             match self.follow_share().await {
@@ -191,6 +208,8 @@ impl Sink {
             events.clear();
             self.reader.seek(&own);
         }
+        drop_skipped(&mut events, &self.skipped);
+        self.member.activity().on_batch(&events);
         self.report_if_due(own);
         let mut after = position::extended(self.expected.insert(self.reader.position()), &whole);
         position::name_cluster(&mut after, self.source.hosts());
@@ -252,6 +271,7 @@ impl Sink {
         }
         (self.version, self.keys, self.expected) =
             (Some(share.version), position::keys(&share.position), None);
+        self.skipped = share.skipped;
         Ok(())
     }
 

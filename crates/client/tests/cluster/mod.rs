@@ -31,6 +31,7 @@ mod slow_hosts;
 mod slow_stages;
 mod slow_storage_backlog;
 mod stages;
+mod stuck_stages;
 mod terms;
 mod transactions;
 mod unsettled_commits;

@@ -175,6 +175,8 @@ impl Rules<'_> {
             C::Rewind(call) => self.group(&call.request.member.group),
             C::LeaveGroup(call) => self.group(&call.request.member.group),
             C::OpenChangelog(call) => self.group(&call.request.member.group),
+            C::EvictMember(call) => self.group(&call.request.member.group),
+            C::SkipEvent(call) => self.group(&call.request.group),
             C::ResetGroup(call) => self.group(&call.request.group),
             C::DeleteGroup(call) => self.group(&call.request.group),
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anabranch_model::{Error, Generation, GroupName, Result, StreamId};
 use anabranch_wire::calls::control::{
-    ChangelogMap, ControlCall, DeleteGroup, JoinGroup, LeaveGroup, ListGroups, Membership, OpenChangelog,
-    Poll, Release, ResetGroup, Rewind,
+    ChangelogMap, ControlCall, DeleteGroup, EvictMember, JoinGroup, LeaveGroup, ListGroups, Membership,
+    OpenChangelog, Poll, Release, ResetGroup, Rewind, SkipEvent,
 };
 use anabranch_wire::rpc::{Inbound, Responder};
 
@@ -157,6 +157,17 @@ impl Leader {
     pub(super) fn leave_group(&mut self, Inbound { request, responder, .. }: Inbound<LeaveGroup>) {
         self.propose_any(self.state().groups.admit_leave(request.member));
         self.journal.answer_freshly(responder, Ok(()));
+    }
+
+    pub(super) fn evict_member(&mut self, Inbound { request, responder, .. }: Inbound<EvictMember>) {
+        self.propose_any(self.state().groups.admit_leave(request.member));
+        self.journal.answer_freshly(responder, Ok(()));
+    }
+
+    pub(super) fn skip_event(&mut self, Inbound { request, responder, .. }: Inbound<SkipEvent>) {
+        let (id, subject) = (request.request_id, Subject::Group(request.group.clone(), None));
+        let skipped = self.once(id, subject, |leader| leader.state().admit_skip(&request, &leader.bounds()));
+        self.journal.answer_freshly(responder, skipped);
     }
 
     pub(super) fn list_groups(&mut self, Inbound { request, responder, .. }: Inbound<ListGroups>) {

@@ -17,6 +17,7 @@ mod delayed_changes;
 mod delays;
 mod full_log_retention;
 mod full_log_transactions;
+mod group_problems;
 mod groups;
 mod hosts;
 mod in_flight_calls;
@@ -503,6 +504,8 @@ impl Leader {
             ControlCall::DeleteGroup(call) => self.delete_group(call),
             ControlCall::ResetGroup(call) => self.reset_group(call),
             ControlCall::Rewind(call) => self.rewind(call),
+            ControlCall::EvictMember(call) => self.evict_member(call),
+            ControlCall::SkipEvent(call) => self.skip_event(call),
             ControlCall::OpenChangelog(call) => self.open_changelog(call),
 
             ControlCall::GetStatus(call) => self.get_status(call),

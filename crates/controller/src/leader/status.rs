@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anabranch_ledger::{FailureDomains, KeeperCensus};
-use anabranch_model::{ContainerId, Error, GroupName, LogId, NodeName, Result, codec};
+use anabranch_model::{ContainerId, Error, LogId, NodeName, Result, codec};
 use anabranch_platform::Timing;
 use anabranch_registry::records::{HostRecord, LogRecord, LogServerRecord, LostDisk};
 use anabranch_wire::calls::control::{
@@ -20,7 +20,7 @@ use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 use super::backlog::SURVEY_BYTES;
 use super::storage_check::check_storage;
 use super::zone_status::{Successors, ready_standbys, zone_statuses};
-use super::{ControllerContext, Leader};
+use super::{ControllerContext, Leader, group_problems};
 use crate::policy::Observation;
 
 /// Less than callers wait, so that they hear of the registry, and do not blame the leader.
@@ -47,26 +47,7 @@ impl Leader {
             let problem = self.stuck_passes.problem(stream, bytes, self.uptime);
             problem.filter(|_| self.shows(|rules| rules.sees(&stream.name)))
         });
-        stuck.chain(self.groups_without_workers()).collect()
-    }
-
-    /// Those that have events to read, and that the caller may know of.
-    fn groups_without_workers(&self) -> Vec<Problem> {
-        let length = |segment| self.hosts.meter.length(segment, &self.state().streams);
-        let is_wanted = |name: &GroupName| {
-            !self.state().groups.has_members(name) && self.shows(|rules| rules.group(name).is_ok())
-        };
-        let mut groups = self.state().describe_groups(is_wanted, length);
-        self.hosts.meter.mark_unknown_lags(&mut groups, &self.state().streams);
-        let problems = groups.into_iter().filter_map(|group| {
-            let detail = match group.lag_bytes {
-                1.. => "has unread events, and no workers",
-                0 if group.is_lag_unknown => "has no workers, and its lag is not known yet",
-                0 => return None,
-            };
-            Some(Cause::GroupWithoutWorkers.of(format_args!("group {}", group.name), detail))
-        });
-        problems.collect()
+        stuck.chain(group_problems::find(self)).collect()
     }
 
     /// It fails if the registry cannot be read, and says why that is.

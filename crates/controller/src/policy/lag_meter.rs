@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anabranch_model::{Offset, SegmentId, StreamId, Timestamp};
+use anabranch_model::{Offset, Position, SegmentId, StreamId, Timestamp};
 use anabranch_wire::calls::control::{GroupDescription, SourceDescription};
 
-use crate::state::{BacklogEnd, Backlogs, MAX_STEPS, Record, State, Streams};
+use crate::state::{BacklogEnd, Backlogs, MAX_STEPS, Record, State, Streams, part_of};
 use crate::tuning::{LAG_LOGGED_FROM, LAG_SAMPLES, MAX_LOGGED_BACKLOGS};
 
 #[derive(Default)]
@@ -47,6 +47,11 @@ impl Growth {
     }
 }
 
+fn positions_behind(group: &GroupDescription) -> Vec<Position> {
+    let behind = group.sources().into_iter().filter(|source| source.lag_bytes > 0 || group.is_lag_unknown);
+    behind.map(|source| source.position).collect()
+}
+
 fn age(since: Timestamp, now: Timestamp) -> Duration {
     Duration::from_micros(now.0.saturating_sub(since.0))
 }
@@ -73,8 +78,16 @@ impl LagMeter {
     pub fn estimate(&self, groups: &mut [GroupDescription], streams: &Streams, wall: Timestamp) {
         let mut steps_left = MAX_STEPS;
         for group in groups {
-            let oldest = self.oldest_backlog(group, streams, wall, &mut steps_left);
-            group.lag_seconds = oldest.map_or(0, |(_, since)| age(since, wall).as_secs());
+            let behind = positions_behind(group);
+            let mut seconds = |positions: &[Position]| {
+                let oldest = self.oldest_backlog(positions, streams, wall, &mut steps_left);
+                oldest.map_or(0, |(_, since)| age(since, wall).as_secs())
+            };
+            group.lag_seconds = seconds(&behind);
+            for member in group.members.iter_mut().filter(|member| member.lag_bytes > 0) {
+                member.lag_seconds =
+                    seconds(&Vec::from_iter(behind.iter().map(|it| part_of(it, &member.ranges))));
+            }
             group.lag_events = group.sources().iter().map(|source| self.events_behind(source)).sum();
         }
     }
@@ -87,7 +100,8 @@ impl LagMeter {
         wall: Timestamp,
     ) -> Option<Record> {
         let mut steps_left = MAX_STEPS;
-        let oldest = |group| self.oldest_backlog(group, &state.streams, wall, &mut steps_left);
+        let oldest =
+            |group| self.oldest_backlog(&positions_behind(group), &state.streams, wall, &mut steps_left);
         self.backlogs = groups.iter().filter_map(oldest).collect();
         let mut old = Vec::from_iter(self.backlogs.clone());
         old.retain(|(_, since)| age(*since, wall) >= LAG_LOGGED_FROM);
@@ -99,20 +113,16 @@ impl LagMeter {
 
     fn oldest_backlog(
         &self,
-        group: &GroupDescription,
+        positions: &[Position],
         streams: &Streams,
         wall: Timestamp,
         steps_left: &mut usize,
     ) -> Option<(BacklogEnd, Timestamp)> {
-        let of_source = |SourceDescription { position, .. }| {
-            let places = streams.next_places(&position, steps_left).into_iter();
-            places.filter_map(move |(segment, offset)| {
-                self.backlog((position.stream, segment, offset), streams, wall)
-            })
+        let of_source = |position: &Position| {
+            let (stream, places) = (position.stream, streams.next_places(position, steps_left).into_iter());
+            places.filter_map(move |(segment, offset)| self.backlog((stream, segment, offset), streams, wall))
         };
-        let behind =
-            group.sources().into_iter().filter(|source| source.lag_bytes > 0 || group.is_lag_unknown);
-        behind.flat_map(of_source).min_by_key(|(_, since)| *since)
+        positions.iter().flat_map(of_source).min_by_key(|(_, since)| *since)
     }
 
     /// The earliest evidence that anything follows a place.

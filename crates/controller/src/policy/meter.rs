@@ -144,6 +144,7 @@ impl Meter {
     /// hosts have said where its sources end.
     pub fn complete_lag(&self, groups: &mut [GroupDescription], state: &State, wall: Timestamp) {
         let streams = &state.streams;
+        state.add_members_lag(groups, |segment| self.length(segment, streams));
         state.add_unmerged_lag(groups);
         self.mark_unknown_lags(groups, streams);
         self.lag.estimate(groups, streams, wall);

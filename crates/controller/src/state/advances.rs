@@ -96,8 +96,13 @@ impl State {
 
     pub(super) fn advance(&mut self, advance: &Advance) {
         let to = self.renewed(&advance.to).expect("a commit's advances have been checked");
-        let committed = self.groups.group_mut(&advance.member.group).committed_mut(to.stream);
-        committed.extend(spots_of(&to).map(|(range, spot)| (span(range), spot)));
+        let group = self.groups.group_mut(&advance.member.group);
+        group.committed_mut(to.stream).extend(spots_of(&to).map(|(range, spot)| (span(range), spot)));
+        group.forget_passed_skips();
+        self.groups
+            .find_mut(&advance.member)
+            .into_iter()
+            .for_each(|it| it.last_commit = Some(self.clock.wall));
         self.charge_group(&advance.member.group);
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anabranch_model::Resource::{self, MemberTimeoutSeconds, MetadataBytes};
 use anabranch_model::{
     AbortReason, ClientName, Error, Generation, GroupName, KeyRange, MemberName, Position, Result, Right,
-    StreamId, TxnId,
+    StreamId, Timestamp, TxnId,
 };
 use anabranch_wire::calls::control::{
     Attempt, GroupOrigin, JoinGroup, MemberDescription, Membership, Release, RequestId, Share,
@@ -22,6 +22,7 @@ use super::accounts::{Bill, Purpose, bytes_of};
 use super::position::{Spots, key_range, span, spots_within};
 use super::rejoins::Rejoins;
 use super::shares::Dues;
+use super::skips::Skips;
 use super::{Bounds, Change, Owner, Record, State, Subject};
 
 const MAX_RELEASED_RANGES: usize = 65_536;
@@ -70,6 +71,7 @@ pub(super) struct Group {
     /// Where in `stream` it was made, unless it was left to start at the head. A sink's empty rows stand for this. A reset
     /// to the head replaces one that is lost.
     pub start: Option<Position>,
+    pub skips: Skips,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -87,6 +89,10 @@ pub struct Member {
     rejoin_of: Option<Generation>,
     /// Whose worker it is, unless it is the group's owner's.
     guest: Option<Owner>,
+    commit_every: Duration,
+    /// Only for people to read.
+    #[serde(skip)]
+    pub(super) last_commit: Option<Timestamp>,
 }
 
 impl Member {
@@ -136,8 +142,19 @@ impl Group {
             generation: member.generation,
             ranges: member.held.iter().map(key_range).collect(),
             waiting: member.due.is_some_and(|due| !member.holds(due)),
+            lag_bytes: 0,
+            lag_seconds: 0,
+            last_commit: member.last_commit,
+            commit_every: member.commit_every,
         };
         self.members.iter().map(describe).collect()
+    }
+
+    pub fn holder_of(&self, group: &GroupName, keys: KeyRange) -> Option<Membership> {
+        self.members
+            .iter()
+            .find(|(_, member)| member.holds(keys))
+            .map(|(name, it)| it.membership(group, name))
     }
 
     fn allows_rejoin(&self, name: &MemberName, first: Generation) -> bool {
@@ -177,10 +194,6 @@ impl Group {
 }
 
 impl Groups {
-    pub fn has_members(&self, name: &GroupName) -> bool {
-        self.groups.get(name).is_some_and(|group| !group.members.is_empty())
-    }
-
     pub fn member(&self, membership: &Membership) -> Result<&Member> {
         let Membership { group, member, generation } = membership;
         let found = self.groups.get(group).and_then(|group| group.members.get(member));
@@ -293,7 +306,7 @@ impl Groups {
         self.groups.get_mut(name).expect("an admitted record names a group that exists")
     }
 
-    fn find_mut(&mut self, member: &Membership) -> Option<&mut Member> {
+    pub(super) fn find_mut(&mut self, member: &Membership) -> Option<&mut Member> {
         self.groups.get_mut(&member.group)?.members.get_mut(&member.member)
     }
 }
@@ -411,6 +424,7 @@ impl State {
         let fragments = group.places() + start_places + group.held_ranges + group.free.len();
         let bytes = group_bytes(name, &group.bill.owner, fragments)
             + group.members_bytes
+            + group.skips.bytes()
             + group.rejoins.as_ref().map_or(0, Rejoins::bytes);
         let members = group.members.len() as u64;
         for (resource, amount) in
@@ -434,6 +448,7 @@ impl State {
             other_positions: positions.collect(),
             wanted: member.wanted(),
             has_state: group.changelog.is_some(),
+            skipped: group.skips.within(|keys| member.holds(keys)),
         })
     }
 
@@ -448,6 +463,7 @@ impl State {
             origin,
             other_sources,
             rejoin_of,
+            commit_every,
         } = request;
         if !self.groups.groups.contains_key(&name) {
             let committed = self.starting_spots(stream, start.clone());
@@ -471,6 +487,7 @@ impl State {
                 other_sources,
                 rejoins: None,
                 start: start.filter(|_| origin.is_some()),
+                skips: Skips::default(),
             };
             self.groups.groups.insert(name.clone(), group);
         }
@@ -494,7 +511,7 @@ impl State {
         let joined = self.groups.group_mut(&name).members.entry(member.clone()).or_default();
         (joined.generation, joined.timeout, joined.rejoin_of) = (generation, timeout, rejoin_of);
         (joined.joined_by, joined.last_attempt) = (request_id, None);
-        joined.guest = None;
+        (joined.guest, joined.commit_every, joined.last_commit) = (None, commit_every, None);
         // A replacement has read nothing yet, so whoever waits for its keys need wait no longer.
         let wanted = joined.wanted();
         self.release(&Membership { group: name, member, generation }, &wanted);

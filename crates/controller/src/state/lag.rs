@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_model::{KeyRange, Offset, Position, Segment, SegmentId, StreamId, Timestamp};
+use anabranch_model::{KeyRange, Offset, Place, Position, Segment, SegmentId, StreamId, Timestamp};
 use anabranch_wire::calls::control::GroupDescription;
 
 use super::forgetting::starts;
@@ -69,6 +69,22 @@ impl<'a> Unread<'a> {
 }
 
 impl State {
+    /// `length` is as for [`Unread::bytes_after`].
+    pub fn add_members_lag(&self, groups: &mut [GroupDescription], length: impl Fn(SegmentId) -> Offset) {
+        let mut unread = BTreeMap::new();
+        for group in groups.iter_mut().filter(|group| group.lag_bytes > 0) {
+            for source in group.sources() {
+                let id = source.position.stream;
+                let stream = self.streams.get(id).expect("a stream outlives its groups");
+                let unread = unread.entry(id).or_insert_with(|| Unread::new(&self.streams, stream));
+                for member in &mut group.members {
+                    member.lag_bytes +=
+                        unread.bytes_after(&part_of(&source.position, &member.ranges), &length);
+                }
+            }
+        }
+    }
+
     /// A commit is answered before its merges have made the segments any longer.
     pub fn add_unmerged_lag(&self, groups: &mut [GroupDescription]) {
         // A shadow that a scale has divided is a piece of several merges.
@@ -88,6 +104,15 @@ impl State {
             }
         }
     }
+}
+
+/// A position for only these keys, which are in order.
+pub fn part_of(position: &Position, keys: &[KeyRange]) -> Position {
+    let within = |&keys: &KeyRange| {
+        let places = Place::overlapping(&position.places, keys).iter();
+        places.filter_map(move |place| Some(Place { range: place.range.intersection(keys)?, ..*place }))
+    };
+    Position { cluster: None, stream: position.stream, places: keys.iter().flat_map(within).collect() }
 }
 
 /// The part of a segment's keys that are in `keys`.

@@ -36,6 +36,7 @@ mod requests;
 mod retention;
 mod scale;
 mod shares;
+mod skips;
 mod sources;
 mod streams;
 #[cfg(test)]
@@ -48,8 +49,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anabranch_model::{
-    AbortReason, ClientId, ClientName, ContainerId, Cut, Epoch, GroupName, KeyRange, Offset, Position,
-    Result, StreamId, StreamSettings, TxnId, Usage,
+    AbortReason, ClientId, ClientName, ContainerId, Cut, Epoch, EventId, GroupName, KeyHash, KeyRange,
+    Offset, Position, Result, StreamId, StreamSettings, TxnId, Usage,
 };
 use anabranch_wire::calls::control::{
     Begin, CreateStream, JoinGroup, JoinTxn, Membership, NamePart, Receipt, Renew, RequestId, TopicChange,
@@ -64,7 +65,7 @@ pub use commit::{MAX_ORDER_PIECES, Obstacle};
 pub use cuts::CutId;
 pub use forgetting::SegmentMemory;
 pub use in_use::Objection;
-pub use lag::{BacklogEnd, Backlogs, share};
+pub use lag::{BacklogEnd, Backlogs, part_of, share};
 pub use placement::{ContainerAssignment, Placement, PlacementChange, SeatChange};
 pub use position::MAX_STEPS;
 pub use queues::{Progress, Queue};
@@ -186,6 +187,12 @@ pub enum Record {
         offsets: Vec<i64>,
     },
     ChangeTopic(StreamId, TopicChange),
+    SkipEvent {
+        group: GroupName,
+        stream: StreamId,
+        event: EventId,
+        key_hash: KeyHash,
+    },
 }
 
 /// What a record did that someone may be waiting for.
@@ -303,6 +310,9 @@ impl State {
             Record::ShareOut(group) => self.share_out(&group),
             Record::Release(member, ranges) => self.release(&member, &ranges),
             Record::LeaveGroup(member) => self.leave_group(&member),
+            Record::SkipEvent { group, stream, event, key_hash } => {
+                self.skip_event(&group, stream, event, key_hash)
+            }
             Record::ResetGroup { group, to, clears_state, sets_start } => {
                 self.reset_group(&group, &to, clears_state, sets_start);
                 self.remove(removal);

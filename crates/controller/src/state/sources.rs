@@ -167,8 +167,9 @@ impl State {
                 group.start = Some(Position { cluster: None, ..position.clone() });
             }
         }
+        group.forget_passed_skips();
         if clears_state {
-            self.groups.group_mut(name).changelog = None;
+            group.changelog = None;
         }
         self.charge_group(name);
     }
@@ -230,6 +231,7 @@ impl State {
             lag_seconds: 0,
             is_lag_unknown: false,
             members: group.describe_members(),
+            skipped: group.skips.within(|_| true),
             changelog: group.changelog.and_then(|id| Some(self.streams.get(id).ok()?.name.clone())),
         }
     }

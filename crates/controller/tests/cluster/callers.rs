@@ -76,6 +76,7 @@ impl Caller {
             origin: None,
             other_sources: Vec::new(),
             rejoin_of: None,
+            commit_every: Default::default(),
             timeout: 600 * SECOND,
         })
         .await

@@ -23,6 +23,7 @@ fn member(cluster: &Cluster, peer: &Peer, stream: StreamId, number: u64) -> Task
             origin: None,
             other_sources: Vec::new(),
             rejoin_of: None,
+            commit_every: Default::default(),
             timeout: 6 * SECOND,
         };
         let member = loop {

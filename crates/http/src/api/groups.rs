@@ -1,4 +1,4 @@
-//! Operating reader groups: their lag, a key's committed state, resets and deletion. Workers need a real client.
+//! Operating reader groups: their lag, a key's committed state, resets, evictions, skips and deletion. Workers need a real client.
 
 use std::sync::Arc;
 
@@ -42,6 +42,18 @@ struct Reset {
     state: Option<KeepOrClear>,
     #[serde(default)]
     dry_run: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Evict {
+    member: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Skip {
+    event: String,
 }
 
 #[derive(Deserialize)]
@@ -113,6 +125,21 @@ pub async fn reset(State(gateway): State<Arc<Gateway>>, group: Group, id: GivenI
     let ResetOutcome { before, after } =
         group.caller.client.reset_group_with_id(group.name.as_str(), options, id).await?;
     Ok(first_answer().await?.unwrap_or_else(|| Json(group_json::reset(before.as_ref(), &after, dry_run))))
+}
+
+pub async fn evict(group: Group, body: Received) -> Answer<StatusCode> {
+    let Evict { member } = body.json()?;
+    group.describe().await?;
+    group.caller.client.evict_member(group.name.as_str(), &member).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub async fn skip(group: Group, id: GivenId, body: Received) -> Answer<StatusCode> {
+    let (id, Skip { event }) = (id.bound_to(&body.bytes), body.json()?);
+    group.describe().await?;
+    group.admitted.take(Resource::HttpReaders, 1)?;
+    group.caller.client.skip_event_with_id(group.name.as_str(), event.parse()?, id).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 pub async fn delete(group: Group, id: GivenId) -> Answer<StatusCode> {

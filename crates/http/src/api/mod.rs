@@ -80,6 +80,8 @@ pub fn routes(env: &Env, host: Address, registry: &Registry) -> Router {
         .route("/v1/groups/{group}", get(groups::describe).delete(groups::delete))
         .route("/v1/groups/{group}/state", get(groups::state))
         .route("/v1/groups/{group}/reset", post(groups::reset))
+        .route("/v1/groups/{group}/evict", post(groups::evict))
+        .route("/v1/groups/{group}/skip", post(groups::skip))
         .route_layer(middleware::from_fn_with_state(Limits::new(env, quotas), admit))
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
         .with_state(gateway)

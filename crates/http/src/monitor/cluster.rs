@@ -20,6 +20,10 @@ const LAG: Metric = Metric::new("group_lag_bytes", "What lies past the group's c
 const LAG_EVENTS: Metric = Metric::new("group_lag_events", "The same in events, by their mean size");
 const LAG_SECONDS: Metric =
     Metric::new("group_lag_seconds", "How long the oldest of that has been readable, at least");
+const LAG_LIMIT: Metric =
+    Metric::new("group_lag_limit_seconds", "The lag past which its members are stuck, or are not keeping up");
+const MEMBERS_BEHIND: Metric =
+    Metric::new("group_members_behind", "Members whose own lag is past that limit");
 const MEMBERS: Metric = Metric::new("group_members", "Members of the group");
 
 pub fn readings(View { status, contents, taken }: &View) -> Vec<Reading> {
@@ -43,7 +47,12 @@ pub fn readings(View { status, contents, taken }: &View) -> Vec<Reading> {
         readings.extend(both.map(|reading| reading.of("stream", &stream.name)));
     }
     for group in &contents.groups {
-        let known = [LAG_SECONDS.is(group.lag_seconds), MEMBERS.is(group.members.len() as u64)];
+        let known = [
+            LAG_SECONDS.is(group.lag_seconds),
+            LAG_LIMIT.is(group.lag_limit_seconds()),
+            MEMBERS.is(group.members.len() as u64),
+            MEMBERS_BEHIND.is(group.members_behind() as u64),
+        ];
         let bytes = (!group.is_lag_unknown).then(|| LAG.is(group.lag_bytes));
         let all = bytes.into_iter().chain(known).chain(group.lag_events.map(|events| LAG_EVENTS.is(events)));
         readings.extend(all.map(|reading| reading.of("group", &group.name)));

@@ -31,7 +31,8 @@ pub fn overview(View { taken, status, contents }: &View) -> Value {
     match contents {
         Ok(contents) => {
             overview["streams"] = contents.streams.iter().map(summary).collect();
-            overview["groups"] = first_by(&contents.groups, |it| Reverse(it.lag_bytes)).map(group).collect();
+            overview["groups"] =
+                first_by(&contents.groups, |it| Reverse((it.lag_seconds, it.lag_bytes))).map(group).collect();
             overview["transactions"] =
                 first_by(&contents.transactions, |it| it.began).map(transaction).collect();
         }
@@ -87,7 +88,7 @@ fn container(report: &ContainerReport) -> Value {
 }
 
 fn group(group: &GroupDescription) -> Value {
-    json!({ "name": group.name, "stream": group.stream, "members": group.members.len(), "lag_bytes": group.lag_bytes })
+    json!({ "name": group.name, "stream": group.stream, "members": group.members.len(), "lag_bytes": group.lag_bytes, "lag_seconds": group.lag_seconds })
 }
 
 fn transaction(transaction: &TxnSummary) -> Value {

@@ -28,6 +28,8 @@ pub fn describe(call: &Unparsed) -> Option<String> {
         control::SetCompaction,
         control::DeleteGroup,
         control::ResetGroup,
+        control::EvictMember,
+        control::SkipEvent,
         control::GiveUpPieces,
         control::AcceptLosses,
         control::ChangeNode,

@@ -99,6 +99,7 @@ fn no_group_can_read_a_base_as_a_stream() {
             origin: None,
             other_sources: Vec::new(),
             rejoin_of: None,
+            commit_every: Default::default(),
             timeout: AGES,
         };
         let joined = host.call(&join).await;

@@ -167,6 +167,7 @@ fn a_commit_is_refused_unless_it_starts_at_the_committed_position() {
             origin: None,
             other_sources: Vec::new(),
             rejoin_of: None,
+            commit_every: Default::default(),
             timeout: AGES,
         };
         let member = host.call(&join).await.unwrap();

@@ -335,6 +335,7 @@ impl Story {
             origin: None,
             other_sources: Vec::new(),
             rejoin_of: None,
+            commit_every: Default::default(),
             timeout: TIMEOUT,
         }
     }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_wire::calls::control::NamePart;
+use anabranch_wire::calls::control::{NamePart, SkipEvent};
 use fastrand::Rng;
 
 use super::*;
@@ -35,7 +35,7 @@ kinds! {
     CreateTrackedStream AcceptLosses Backlogs
     Cut Retain Begin JoinTxn Renew HandIn Close Commit Abort Sweep GiveUpPieces JoinGroup ShareOut Release LeaveGroup
     DeleteGroup FreeClient AdoptStream WithholdOrders ReleaseOrders Forget Compaction CreateChangelog BeginChained
-    ResetGroup InheritGroup JoinAsGuest NamePart CountParts BackupFolder
+    SkipEvent ResetGroup InheritGroup JoinAsGuest NamePart CountParts BackupFolder
 }
 
 struct Caller {
@@ -227,7 +227,19 @@ impl Caller {
         let member = self.member()?;
         let Share { version, wanted, position, other_positions, has_state, .. } = self.story.share(&member);
         let from = self.any(other_positions.into_iter().chain([position]))?;
-        match self.rng.u8(..9) {
+        match self.rng.u8(..10) {
+            9 => {
+                let places = self.position(from.stream)?.places;
+                let place = self.any(places)?;
+                let skip = SkipEvent {
+                    request_id: RequestId::default(),
+                    group: member.group,
+                    stream: from.stream,
+                    event: place.next_id(),
+                    key_hash: anabranch_model::KeyHash(place.range.start() as u32),
+                };
+                self.story.state.admit_skip(&skip, &self.story.bounds()).ok()?
+            }
             0 | 1 => self.story.state.groups.admit_share_out(member.group),
             2 => self
                 .story

@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use anabranch_model::{
-    Checksum, Generation, GroupName, KeyRange, MemberName, Position, StreamId, StreamMap, StreamName,
+    Checksum, EventId, Generation, GroupName, KeyHash, KeyRange, MemberName, Position, StreamId, StreamMap,
+    StreamName, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
 use super::RequestId;
+
+/// A group that keeps up commits each event within two of its intervals. This much more allows for a failover.
+const LAG_MARGIN: Duration = Duration::from_secs(30);
 
 /// Creates the group if need be. A member of the same name is replaced, and this one takes over its keys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +31,8 @@ pub struct JoinGroup {
     /// For a member that has timed out: its generation when it first joined. It gets `NotFound` if another has had
     /// its name since, or its group has been deleted or its client freed.
     pub rejoin_of: Option<Generation>,
+    /// It only decides from what lag the group is called behind.
+    pub commit_every: Duration,
 }
 
 /// Where a group was asked to start. Unlike the position of a head or a tail, it is the same whenever a program runs.
@@ -66,6 +72,8 @@ pub struct Share {
     pub wanted: Vec<KeyRange>,
     /// Whether the group has a changelog. If not, none of these keys has any state to restore.
     pub has_state: bool,
+    /// Events of these keys that it must pass over, in order.
+    pub skipped: Vec<EventId>,
 }
 
 /// Finds the stream that holds the state of the member's group, and creates it if need be.
@@ -91,6 +99,23 @@ pub struct Release {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LeaveGroup {
     pub member: Membership,
+}
+
+/// Removes a member as if it had timed out. It may rejoin, and is then another generation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EvictMember {
+    pub member: Membership,
+}
+
+/// Has a group pass over one event that it has not committed. Whoever holds its key is evicted, since that member may
+/// have made output from the event already.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkipEvent {
+    pub request_id: RequestId,
+    pub group: GroupName,
+    pub stream: StreamId,
+    pub event: EventId,
+    pub key_hash: KeyHash,
 }
 
 /// Every group, or only the one named.
@@ -119,6 +144,8 @@ pub struct GroupDescription {
     pub members: Vec<MemberDescription>,
     /// The stream that holds its keyed state, if it has ever had any.
     pub changelog: Option<StreamName>,
+    /// The events that it has been told to pass over, and has yet to.
+    pub skipped: Vec<EventId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,6 +156,17 @@ pub struct SourceDescription {
 }
 
 impl GroupDescription {
+    /// The `lag_seconds` past which its members are stuck, or are not keeping up.
+    pub fn lag_limit_seconds(&self) -> u64 {
+        let interval = self.members.iter().map(|member| member.commit_every).max().unwrap_or_default();
+        interval.saturating_mul(2).saturating_add(LAG_MARGIN).as_secs()
+    }
+
+    pub fn members_behind(&self) -> usize {
+        let limit = self.lag_limit_seconds();
+        self.members.iter().filter(|member| member.lag_seconds > limit).count()
+    }
+
     /// Every stream that it reads.
     pub fn sources(&self) -> Vec<SourceDescription> {
         let lag_bytes =
@@ -146,6 +184,12 @@ pub struct MemberDescription {
     pub ranges: Vec<KeyRange>,
     /// It is due keys that another member has not yet released.
     pub waiting: bool,
+    /// As the group's, for the keys that it holds.
+    pub lag_bytes: u64,
+    pub lag_seconds: u64,
+    /// When it last moved the group's position. `None` if it has not, or not since the leading controller started.
+    pub last_commit: Option<Timestamp>,
+    pub commit_every: Duration,
 }
 
 /// Takes a member's keys back to where its sink's database has them, so that the group's lag shows what that lacks.

@@ -77,6 +77,8 @@ crate::service! {
         46: OpenChangelog -> ChangelogMap,
         47: ResetGroup -> GroupDescription,
         48: Rewind -> (),
+        49: EvictMember -> (),
+        50: SkipEvent -> (),
 
         60: GetStatus -> Status,
         61: ChangeNode -> Pending,

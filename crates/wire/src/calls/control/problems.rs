@@ -48,6 +48,7 @@ pub enum Cause {
     LogFilling,
     Throttled,
     GroupWithoutWorkers,
+    GroupBehind,
     CannotCompact,
 }
 
