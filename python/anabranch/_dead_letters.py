@@ -35,11 +35,13 @@ def require_named(on: object) -> None:
         )
 
 
-def makes_letter(error: BaseException, on: Named, earlier: BaseException | None, calls: CallWatch) -> bool:
-    """`earlier` was being handled when the block began, and so is no cause of its failure."""
+def may_make_letter(error: BaseException, on: Named, earlier: BaseException | None, calls: CallWatch) -> bool:
+    """It does, unless a call then proves overdue.
+
+    `earlier` was being handled when the block began, and so is no cause of its failure.
+    """
     causes = _causes(error, earlier)
-    is_timeout = any(isinstance(it, _TIMEOUTS) for it in causes)
-    may_be_an_outage = calls.is_any_unanswered() if is_timeout else calls.is_any_overdue()
+    may_be_an_outage = any(isinstance(it, _TIMEOUTS) for it in causes) and calls.is_any_unanswered()
     return _is_named(error, on) and not may_be_an_outage and not any(map(_is_the_stores, causes))
 
 

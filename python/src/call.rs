@@ -25,7 +25,7 @@ use crate::bell::Bell;
 use crate::error::{_CallCancelledError, WaitTimeoutError, exception};
 use crate::number::{Number, seconds};
 use crate::process::{Exclusive, Local, Process};
-use crate::unanswered::{Awaited, Wait};
+use crate::unanswered::{Awaited, Wait, lookup};
 
 /// Signals do not wake a parked thread, so it looks for them this often.
 const CHECK_SIGNALS_EVERY: Duration = Duration::from_millis(100);
@@ -53,6 +53,7 @@ pub struct Call {
     witness: Option<Local<Mutex<Option<Witness>>>>,
     /// From the first poll that found no result.
     wait: Local<Mutex<Option<Wait>>>,
+    waits_for_cluster: bool,
 }
 
 /// What the program has been told of a call, or has decided by cancelling it.
@@ -90,7 +91,27 @@ impl Call {
         future: impl Future<Output = PyResult<T>> + Send + 'static,
     ) -> Self {
         let work = Local::new(Mutex::new(Some(work_of(future))));
-        Self { work, turn: None, restart: None, witness: None, wait: Local::new(Mutex::default()) }
+        Self {
+            work,
+            turn: None,
+            restart: None,
+            witness: None,
+            wait: Local::new(Mutex::default()),
+            waits_for_cluster: true,
+        }
+    }
+
+    /// For a call that changes nothing, and so may go on after it is cancelled.
+    pub fn lookup<T: for<'py> IntoPyObject<'py> + Send + 'static>(
+        py: Python<'_>,
+        future: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> PyResult<Self> {
+        Ok(Self::new(lookup(Process::current(py)?, future)))
+    }
+
+    /// For a call whose wait is no sign of an outage.
+    pub fn unwatched(self) -> Self {
+        Self { waits_for_cluster: false, ..self }
     }
 
     /// For a call that is made before it is awaited. A refusal is raised by the await, as any other error is.
@@ -147,7 +168,7 @@ impl Call {
     fn awaited(&self) -> Option<Awaited> {
         match self.turn {
             Some(Turn { takes_events: true, .. }) => self.restart.as_ref().map(|_| Awaited::Events),
-            _ => Some(Awaited::Answer),
+            _ => self.waits_for_cluster.then_some(Awaited::Answer),
         }
     }
 

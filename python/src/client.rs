@@ -96,9 +96,9 @@ impl Client {
         }))
     }
 
-    fn stream(&self, name: String) -> PyResult<Call> {
+    fn stream(&self, py: Python<'_>, name: String) -> PyResult<Call> {
         let client = self.0.get()?.clone();
-        Ok(Call::new(async move { client.stream(&name).await.map(Stream::new) }))
+        Call::lookup(py, async move { client.stream(&name).await.map(Stream::new) })
     }
 
     fn stream_to_write(&self, name: String) -> PyResult<Call> {
@@ -106,15 +106,15 @@ impl Client {
         Ok(Call::new(async move { client.stream_to_write(&name).await.map(Stream::new) }))
     }
 
-    fn streams(&self) -> PyResult<Call> {
+    fn streams(&self, py: Python<'_>) -> PyResult<Call> {
         let client = self.0.get()?.clone();
-        Ok(Call::new(async move { client.streams().await.map(json) }))
+        Call::lookup(py, async move { client.streams().await.map(json) })
     }
 
-    fn cut(&self, streams: Vec<PyRef<'_, Stream>>) -> PyResult<Call> {
+    fn cut(&self, py: Python<'_>, streams: Vec<PyRef<'_, Stream>>) -> PyResult<Call> {
         let client = self.0.get()?.clone();
         let streams: Vec<_> = streams.iter().map(|stream| stream.get()).collect::<PyResult<_>>()?;
-        Ok(Call::new(async move { Ok(Token(client.cut(&Vec::from_iter(&streams)).await?).to_string()) }))
+        Call::lookup(py, async move { Ok(Token(client.cut(&Vec::from_iter(&streams)).await?).to_string()) })
     }
 
     fn join_positions(&self, positions: Vec<String>) -> PyResult<Call> {
@@ -128,9 +128,9 @@ impl Client {
         Ok(Call::new(async move { Ok(client.rewind_token(token?).await?.to_string()) }))
     }
 
-    fn groups(&self) -> PyResult<Call> {
+    fn groups(&self, py: Python<'_>) -> PyResult<Call> {
         let client = self.0.get()?.clone();
-        Ok(Call::new(async move { client.groups().await.map(json) }))
+        Call::lookup(py, async move { client.groups().await.map(json) })
     }
 
     fn delete_group(&self, name: String) -> PyResult<Call> {
@@ -173,12 +173,12 @@ impl Client {
         Ok(Call::new(async move { client.skip_event(&group, event.parse()?).await.map(Event::new) }))
     }
 
-    fn state_of(&self, group: String, key: &Bound<'_, PyAny>) -> PyResult<Call> {
+    fn state_of(&self, py: Python<'_>, group: String, key: &Bound<'_, PyAny>) -> PyResult<Call> {
         let (client, key) = (self.0.get()?.clone(), bytes(key)?.to_vec());
         let plain = |KeyState { value, expires_at, timers }| {
             (value, expires_at.map(since_1970), Vec::from_iter(timers.into_iter().map(since_1970)))
         };
-        Ok(Call::new(async move { Ok(client.state_of(&group, key).await?.map(plain)) }))
+        Call::lookup(py, async move { Ok(client.state_of(&group, key).await?.map(plain)) })
     }
 
     fn begin(&self, timeout: Number<f64>) -> PyResult<Call> {

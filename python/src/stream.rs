@@ -102,9 +102,9 @@ impl Stream {
 
 #[pymethods]
 impl Stream {
-    fn describe(&self) -> PyResult<Call> {
+    fn describe(&self, py: Python<'_>) -> PyResult<Call> {
         let stream = self.get()?;
-        Ok(Call::new(async move { Ok(json(stream.describe().await?.summary)) }))
+        Call::lookup(py, async move { Ok(json(stream.describe().await?.summary)) })
     }
 
     fn configure(
@@ -131,14 +131,14 @@ impl Stream {
         Ok(Call::new(async move { stream.set_compaction(None).await }))
     }
 
-    fn latest(&self, key: &Bound<'_, PyAny>) -> PyResult<Call> {
+    fn latest(&self, py: Python<'_>, key: &Bound<'_, PyAny>) -> PyResult<Call> {
         let (stream, key) = (self.get()?, bytes(key)?.to_vec());
-        Ok(Call::new(async move { Ok(stream.latest(key).await?.map(Event::new)) }))
+        Call::lookup(py, async move { Ok(stream.latest(key).await?.map(Event::new)) })
     }
 
-    fn position_at(&self, time: Number<f64>) -> PyResult<Call> {
+    fn position_at(&self, py: Python<'_>, time: Number<f64>) -> PyResult<Call> {
         let (stream, time) = (self.get()?, timestamp(time)?);
-        Ok(Call::new(async move { Ok(Token::from(stream.position_at(time).await?).to_string()) }))
+        Call::lookup(py, async move { Ok(Token::from(stream.position_at(time).await?).to_string()) })
     }
 
     fn delete(&self, force: bool) -> PyResult<Call> {

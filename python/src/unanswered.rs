@@ -2,17 +2,25 @@
 //!
 //! A timeout around a thread, a task group or a shield does not have the call among its causes, and a thread does not
 //! know which block it works for. So all of the process's calls count, except those that only wait for more input.
+//!
+//! A program may give up on a call sooner than an outage shows. So no letter is made until each call that was unanswered
+//! when the block failed has been answered, or has had its time.
 
 use std::collections::BTreeMap;
 use std::sync::MutexGuard;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use pyo3::prelude::*;
 
+use crate::call::Call;
 use crate::process::Process;
 
 /// A bad event's own error may come while a call beside it is under way, but a healthy cluster answers far sooner than this.
 const OVERDUE_AFTER: Duration = Duration::from_millis(500);
+/// How often a block that has failed looks whether the calls beside it have been answered.
+const CHECK_EVERY: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Unanswered {
@@ -27,6 +35,8 @@ pub struct Unanswered {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Awaited {
     Answer,
+    /// The program has given it up. See [`lookup`].
+    UnwantedAnswer,
     /// A healthy cluster may have none for any length of time.
     Events,
 }
@@ -40,10 +50,23 @@ impl Unanswered {
         self.last_number += 1;
         self.last_number
     }
+
+    /// `None` while it is too soon to say. `asked` is the number and the time of the question.
+    fn is_any_overdue(&self, since: u64, asked: (u64, Instant), now: Instant) -> Option<bool> {
+        if self.last_given_up_overdue > since || self.waiting.values().any(|wait| is_overdue(*wait, now)) {
+            return Some(true);
+        }
+        let is_open = |(&number, &(began, awaited)): (&u64, &(Instant, Awaited))| match awaited {
+            Awaited::Answer => number < asked.0,
+            Awaited::UnwantedAnswer => began < asked.1 + OVERDUE_AFTER,
+            Awaited::Events => false,
+        };
+        (!self.waiting.iter().any(is_open)).then_some(false)
+    }
 }
 
 fn is_overdue((since, awaited): (Instant, Awaited), now: Instant) -> bool {
-    awaited == Awaited::Answer && now >= since + OVERDUE_AFTER
+    awaited != Awaited::Events && now >= since + OVERDUE_AFTER
 }
 
 /// One call's wait. Dropping it gives the call up.
@@ -77,6 +100,34 @@ impl Drop for Wait {
     }
 }
 
+/// For a call that changes nothing. If it is given up, it goes on for long enough to show whether there is an outage.
+pub fn lookup<T: Send + 'static>(
+    process: &'static Process,
+    call: impl Future<Output = T> + Send + 'static,
+) -> impl Future<Output = T> + Send + 'static {
+    struct Unfinished<T: Send + 'static>(&'static Process, Option<BoxFuture<'static, T>>);
+
+    impl<T: Send + 'static> Drop for Unfinished<T> {
+        fn drop(&mut self) {
+            let (process, Some(call)) = (self.0, self.1.take()) else { return };
+            let (wait, _entered) = (Wait::begin(process, Awaited::UnwantedAnswer), process.runtime.enter());
+            let finish = async move {
+                if process.env.timeout(OVERDUE_AFTER, call).await.is_some() {
+                    wait.answered();
+                }
+            };
+            process.env.spawn(finish).detach();
+        }
+    }
+
+    async move {
+        let mut unfinished = Unfinished(process, None);
+        let answer = unfinished.1.insert(call.boxed()).await;
+        unfinished.1 = None;
+        answer
+    }
+}
+
 /// Tells of the calls that still wait, or have been given up since it was made. A read counts only if it began since then.
 #[pyclass(frozen, module = "anabranch._native")]
 pub struct CallWatch(u64);
@@ -95,9 +146,19 @@ impl CallWatch {
         Ok(calls.last_given_up > self.0 || calls.waiting.iter().any(counts))
     }
 
-    fn is_any_overdue(&self, py: Python<'_>) -> PyResult<bool> {
-        let process = Process::current(py)?;
-        let (calls, now) = (Unanswered::of(process), process.env.now());
-        Ok(calls.last_given_up_overdue > self.0 || calls.waiting.values().any(|wait| is_overdue(*wait, now)))
+    /// Answers as soon as that is known of the calls that are unanswered now.
+    fn is_any_overdue(&self, py: Python<'_>) -> PyResult<Call> {
+        let (process, since) = (Process::current(py)?, self.0);
+        let asked = (Unanswered::of(process).next_number(), process.env.now());
+        let verdict = async move {
+            loop {
+                if let Some(verdict) = Unanswered::of(process).is_any_overdue(since, asked, process.env.now())
+                {
+                    return Ok(verdict);
+                }
+                process.env.sleep(CHECK_EVERY).await;
+            }
+        };
+        Ok(Call::new(verdict).unwatched())
     }
 }

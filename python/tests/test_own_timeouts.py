@@ -1,5 +1,6 @@
 """A block's own timeout makes a dead letter if the event is slow, and none if the cluster is."""
 
+import asyncio
 import os
 import queue
 import signal
@@ -14,7 +15,7 @@ from cluster import Cluster
 from conftest import fill, new_stream, numbers, state, wait_until
 
 import anabranch
-from anabranch import Client
+from anabranch import Client, aio
 
 Work = Callable[[], object]
 NAMED = ValueError, OSError, futures.TimeoutError, queue.Empty
@@ -47,6 +48,11 @@ def by_its_own_verdict(work: Work, pool: futures.Executor) -> None:
         raise ValueError
 
 
+def by_a_hasty_verdict(work: Work, pool: futures.Executor) -> None:
+    if futures.wait([pool.submit(work)], timeout=0.2).not_done:
+        raise ValueError
+
+
 def by_a_signal_around_a_future(work: Work, pool: futures.Executor) -> None:
     by_a_signal(pool.submit(work).result, pool, seconds=2)
 
@@ -76,7 +82,14 @@ def letters_of(client: Client, block: Callable[[futures.Executor], None]) -> lis
     return numbers(client, letters)
 
 
-FORMS = [by_a_signal, around_a_future, around_a_queue, by_its_own_verdict, by_a_signal_around_a_future]
+FORMS = [
+    by_a_signal,
+    around_a_future,
+    around_a_queue,
+    by_its_own_verdict,
+    by_a_hasty_verdict,
+    by_a_signal_around_a_future,
+]
 
 
 @pytest.mark.parametrize("time_out", FORMS)
@@ -104,3 +117,25 @@ def test_a_slow_event_makes_a_dead_letter_though_another_thread_waits_for_events
             assert letters_of(client, lambda pool: time_out(lambda: time.sleep(3), pool)) == [0]
         finally:
             fill(client, stream, range(1))
+
+
+@pytest.mark.parametrize("is_outage", [False, True])
+def test_a_lookup_that_its_block_has_cancelled_stops_a_letter_only_in_an_outage(
+    own_cluster: Cluster, is_outage: bool
+) -> None:
+    async def cancel_a_lookup(other: aio.Client) -> None:
+        lookup = asyncio.create_task(other.latest(looked_up, "key"))
+        await asyncio.sleep(0)
+        lookup.cancel()
+        await asyncio.wait([lookup])
+
+    def block(_: futures.Executor) -> None:
+        if is_outage:
+            outage.__enter__()
+            threading.Timer(4, outage.__exit__, (None, None, None)).start()
+        asyncio.run(cancel_a_lookup(other))
+        raise ValueError
+
+    client, outage = anabranch.connect(own_cluster.address), paused(own_cluster)
+    looked_up, other = new_stream(client), asyncio.run(aio.connect(own_cluster.address))
+    assert letters_of(client, block) == ([] if is_outage else [0])
