@@ -1,4 +1,4 @@
-.PHONY: build build-audit build-guided build-kafka profile check demo dist test test-programs test-docs test-real test-simulated test-pytest test-audit test-kafka test-kafka-quick test-python test-upgrade audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
+.PHONY: build build-audit build-guided build-kafka profile check demo dist test test-programs test-docs test-real test-simulated test-pytest test-audit test-kafka test-kafka-quick test-python test-upgrade audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-large-state bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
@@ -180,6 +180,10 @@ KEYS = 1000000
 UPDATES = 100
 bench-state:
 	cargo bench --locked -p anabranch-cli --bench state -- $(KEYS) $(UPDATES)
+
+# The time to load and to restore KEYS values of 200 bytes, and ten times as many. It takes 20 GB under TMPDIR.
+bench-large-state:
+	cargo bench --locked -p anabranch-cli --bench large_state -- $(KEYS) $(KEYS)0
 
 # The same for Kafka Streams, which this fetches. It needs JDK 17 and Maven.
 bench-state-kafka:

@@ -90,6 +90,7 @@ class GroupInfo:
     `lag_events` is the same in events, or None if their size is not known yet. The oldest of them has waited
     for at least `lag_seconds`. `sources` has every stream that it reads, of which `stream` is the first.
     `workers` describes each of `members`. `skipped` has the ids of the events that it is yet to pass over.
+    `loading_from` is the stream that its state is being loaded from, if any.
     """
 
     name: str
@@ -102,6 +103,7 @@ class GroupInfo:
     has_state: bool = False
     workers: tuple[MemberInfo, ...] = field(default=(), compare=False)
     skipped: tuple[str, ...] = ()
+    loading_from: str | None = None
 
 
 def _stream_info(summary: dict[str, Any]) -> StreamInfo:
@@ -123,6 +125,7 @@ def _group_info(group: dict[str, Any]) -> GroupInfo:
     plain = {name: group[name] for name in ("name", "stream", "lag_bytes", "lag_events", "lag_seconds")}
     return GroupInfo(
         **plain,
+        loading_from=group["loading_from"],
         members=members,
         sources=sources,
         has_state=group["changelog"] is not None,

@@ -46,7 +46,7 @@ mod _native {
         stream::Stream,
         transaction::Transaction,
         unanswered::CallWatch,
-        worker::{Worker, workers_left},
+        worker::{Stop, Worker, workers_left},
         writer::{Ack, NamedWriter, Writer},
     };
 }

@@ -2,7 +2,7 @@
 
 use anabranch_client::{
     Autoscale, CommitMode, Compaction, KeyShare, Position, ReadOptions, Retention, ScalePlan, SinkOptions,
-    Start, StreamSettings, WorkerOptions,
+    Start, StateOrigin, StreamSettings, WorkerOptions,
 };
 use anabranch_model::GenerationInStream;
 use anabranch_model::Token;
@@ -17,7 +17,7 @@ use crate::number::{Number, seconds, timestamp};
 use crate::process::Local;
 use crate::reader::Reader;
 use crate::sink::{Sink, SinkArguments};
-use crate::worker::Worker;
+use crate::worker::{Stop, Worker};
 use crate::writer::{NamedWriter, Writer};
 
 #[derive(FromPyObject)]
@@ -59,6 +59,8 @@ pub struct StageOptions {
     batch_timeout: Option<Number<f64>>,
     state_memory_bytes: Number<usize>,
     state_folder: Option<std::path::PathBuf>,
+    state_from_stream: Option<String>,
+    state_from_group: Option<String>,
 }
 
 #[derive(FromPyObject)]
@@ -229,6 +231,7 @@ impl Stream {
         others: Vec<PyRef<'_, Self>>,
         group: String,
         #[pyo3(from_py_with = keywords)] options: StageOptions,
+        stop: &Stop,
     ) -> PyResult<Call> {
         let mode = match options.mode.as_str() {
             "worker" => CommitMode::Worker,
@@ -238,7 +241,16 @@ impl Stream {
                 return Err(PyValueError::new_err(format!("mode is worker, aligned or stage, not {other}")));
             }
         };
+        let state_from = match (options.state_from_stream, options.state_from_group) {
+            (None, None) => None,
+            (Some(name), None) => Some(StateOrigin::Stream(name.parse().map_err(exception)?)),
+            (None, Some(name)) => Some(StateOrigin::Group(name.parse().map_err(exception)?)),
+            (Some(_), Some(_)) => {
+                return Err(PyValueError::new_err("give state_from_stream or state_from_group, not both"));
+            }
+        };
         let options = WorkerOptions {
+            state_from,
             name: options.name,
             commit_every: seconds(options.commit_every)?,
             mode,
@@ -255,8 +267,16 @@ impl Stream {
         };
         let sources = [self].into_iter().chain(others.iter().map(|other| &**other)).map(Self::get);
         let (client, sources) = (client.get()?, sources.collect::<PyResult<Vec<_>>>()?);
+        let (stopping, may_load) = (stop.get()?, options.state_from.is_some());
         Ok(Call::new(async move {
-            Ok(Worker::new(client.worker(&group, &Vec::from_iter(&sources), options).await?, client))
+            let (sources, mut stop) = (Vec::from_iter(&sources), stopping.subscribe());
+            // A load may take long, and goes on from its last commit in the next worker.
+            let worker = tokio::select! {
+                biased;
+                _ = stop.wait_for(|&stopping| stopping), if may_load => return Ok(None),
+                joined = client.worker(&group, &sources, options) => joined?,
+            };
+            Ok(Some(Worker::new(worker, client, stopping)))
         }))
     }
 }

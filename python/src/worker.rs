@@ -22,6 +22,29 @@ pub struct Worker {
     stopping: Local<watch::Sender<bool>>,
 }
 
+/// Ends one loop over a stage, which may still be joining its group.
+#[pyclass(frozen, module = "anabranch._native")]
+pub struct Stop(Local<watch::Sender<bool>>);
+
+impl Stop {
+    pub fn get(&self) -> PyResult<watch::Sender<bool>> {
+        self.0.get().cloned()
+    }
+}
+
+#[pymethods]
+impl Stop {
+    #[new]
+    fn new() -> Self {
+        Self(Local::new(watch::Sender::new(false)))
+    }
+
+    fn set(&self) -> PyResult<()> {
+        self.0.get()?.send_replace(true);
+        Ok(())
+    }
+}
+
 /// What a worker shares with its batches.
 #[derive(Clone)]
 pub struct Shared {
@@ -48,16 +71,16 @@ impl Running {
 }
 
 impl Worker {
-    pub fn new(worker: anabranch_client::Worker, client: Client) -> Self {
+    pub fn new(worker: anabranch_client::Worker, client: Client, stopping: watch::Sender<bool>) -> Self {
         let turns = Turns::new(Some(Running { worker, outputs: Outputs::new(client) }));
         let shared = Local::new(Shared { turns, scope: Scope::default() });
-        Self { shared, stopping: Local::new(watch::Sender::new(false)) }
+        Self { shared, stopping: Local::new(stopping) }
     }
 }
 
 #[pymethods]
 impl Worker {
-    /// Says that the last batch's loops have all ended. After `stop`, this commits, leaves the group, and gives no batch.
+    /// Says that the last batch's loops have all ended. Once its [`Stop`] is set, this commits, leaves the group, and gives no batch.
     fn next_batch(&self) -> PyResult<Call> {
         let (shared, stopping) = (self.shared.get()?.clone(), self.stopping.get()?.clone());
         let scope = shared.scope.clone();
@@ -96,11 +119,6 @@ impl Worker {
             Ok(Some((Batch::new(shared, ticket), source, events, timers)))
         });
         Ok(call.at(&self.shared.get()?.turns, true))
-    }
-
-    fn stop(&self) -> PyResult<()> {
-        self.stopping.get()?.send_replace(true);
-        Ok(())
     }
 
     /// Gives up all that is uncommitted, and leaves the group. That goes on even if the call is cancelled, as it is when

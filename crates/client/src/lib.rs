@@ -64,8 +64,8 @@ pub use anabranch_model::{
 pub use anabranch_tls::Credentials;
 pub use anabranch_wire::calls::control::{
     Cause, ClusterUsage, GroupDescription, Loss, MemberDescription, NodeRole, Problem, ScalePlan,
-    SegmentDescription, SourceDescription, StateReset, Status, StreamDescription, StreamSummary, TopicChange,
-    TopicDescription, TopicSettings, TxnStatus, TxnSummary,
+    SegmentDescription, SourceDescription, StateOrigin, StateReset, Status, StreamDescription, StreamSummary,
+    TopicChange, TopicDescription, TopicSettings, TxnStatus, TxnSummary,
 };
 pub use anabranch_wire::calls::events::Routes;
 pub use anabranch_wire::calls::releases::Releases;

@@ -55,6 +55,11 @@ impl Stream {
         Self(Arc::new(StreamState { outlet: Outlet::anonymous(&map_cache, buffer), map_cache }))
     }
 
+    /// For a stream that the client uses on a worker's behalf.
+    pub(crate) fn internal(hosts: &Arc<Hosts>, name: StreamName, map: StreamMap) -> Self {
+        Self::new(hosts, &Buffer::new(hosts.settings.write_buffer_bytes), name, map, None)
+    }
+
     pub fn name(&self) -> &StreamName {
         &self.0.map_cache.name
     }

@@ -233,6 +233,13 @@ pub const SHORTEST_DEFAULT_BATCH_TIMEOUT: Duration = Duration::from_secs(120);
 pub const WATCHDOG_CHECKS: u32 = 16;
 /// A timeout that has grown stays so for this many of itself. A slow event comes round to the worker again well within that.
 pub const LONGER_TIMEOUT_LASTS: u32 = 16;
+/// How much of a group's initial state one transaction copies. It is held in memory, and a crash costs no more.
+pub const LOAD_TRANSACTION_BYTES: usize = 16 << 20;
+pub const SMALLEST_LOAD_TRANSACTION_BYTES: usize = 64 << 10;
+/// A sorted run of state is read back in blocks of this size, with one of each run in memory.
+pub const SORTED_BLOCK_BYTES: usize = 16 << 10;
+/// A restore makes way for the client's other tasks after sorting so many keys into place.
+pub const SORTED_ENTRIES_PER_STEP: usize = 4096;
 /// A renewal is due when the transaction still has as long to live as it has lived.
 pub const RENEWALS_PER_TIMEOUT: u32 = 2;
 /// A lost transaction cuts the worker's window to one part in this many of itself, so a size that commits is soon found.

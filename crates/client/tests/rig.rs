@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anabranch_client::{Client, Settings, Stream, StreamSettings};
+use anabranch_client::{Client, Compactor, Settings, Stream, StreamSettings};
 use anabranch_platform::{Env, Listener};
 use anabranch_registry::embedded::{self, MemoryStore};
 use anabranch_registry::{Location, Registry};
@@ -76,6 +76,16 @@ impl Cluster {
             let storage = Arc::new(FileStore::new(&env, &[files]));
             _ = anabranch_host::run(&env, node, registry, storage, listener, Default::default()).await;
         });
+    }
+
+    /// Without these, no stream is compacted.
+    pub fn start_compactors(&self) {
+        for host in &self.hosts {
+            let compactor =
+                Compactor { host: host.name().parse().unwrap(), address: host.address(PORT), max_keys: 1000 };
+            let node = self.world.node(&host.name().replace("host", "compactor"));
+            node.start(|env| async move { match compactor.run(env).await {} });
+        }
     }
 
     pub fn start_controller(&self, machine: usize) {

@@ -110,7 +110,7 @@ pub const MEMBERS_PER_CHANGELOG_SEGMENT: usize = 4;
 pub const CHANGELOG_EVENTS_PER_S: f64 = 50_000.0;
 /// They come only at commits, so the load is averaged over several of those.
 pub const CHANGELOG_REACT_S: u32 = 90;
-/// Only a restore that is under way needs a changelog's tombstones, and it starts again if one goes too soon.
+/// Only a restore that is under way needs a changelog's tombstones. This is time for its member to say so.
 pub const CHANGELOG_TOMBSTONE_TIME: Duration = Duration::from_secs(600);
 
 // Commits.

@@ -60,7 +60,10 @@ pub enum Error {
     UnknownStream(StreamName),
     #[error("a stream named {0} exists already")]
     StreamExists(StreamName),
-    #[error("segment {segment} has been truncated at offset {head}; read from the stream's head instead")]
+    #[error(
+        "segment {segment} has been truncated at offset {head}; a reader must start again from the stream's head, and a stage \
+         or a sink must be stopped and reset, as by `anabranch group reset GROUP --to head`"
+    )]
     Truncated { segment: SegmentId, head: Offset },
     #[error("transaction {txn} was aborted ({reason}), and nothing of it will appear; do its work again")]
     Aborted { txn: TxnId, reason: AbortReason },

@@ -328,7 +328,7 @@ impl<'a> Scene<'a> {
             0 => caller.call(LeaveGroup { member }).await?,
             1 => caller.call(DeleteGroup { request_id, group }).await?,
             2 => drop(caller.call(ListGroups { only: Some(group) }).await),
-            3 => *share = caller.subscribe(Poll { member, seen: Some(version) }).await?,
+            3 => *share = caller.subscribe(Poll { member, seen: Some(version), is_restoring: false }).await?,
             4 => {
                 let ranges = share.position.places.iter().map(|place| place.range).collect();
                 *share = caller.call(Release { member, version, ranges }).await?;
@@ -349,9 +349,12 @@ impl<'a> Scene<'a> {
                         other_sources: Vec::new(),
                         rejoin_of: None,
                         commit_every: Default::default(),
+                        state_from: None,
                     })
                     .await?;
-                *share = caller.subscribe(Poll { member: self.member.clone(), seen: None }).await?;
+                *share = caller
+                    .subscribe(Poll { member: self.member.clone(), seen: None, is_restoring: false })
+                    .await?;
             }
         }
         Some(())

@@ -164,5 +164,11 @@ fn describe(group: &GroupDescription, now: Timestamp) -> String {
     });
     let members = table("MEMBER\tGENERATION\tSHARE\tLAG\tSECONDS\tLAST COMMIT\tKEYS", members);
     let skipped = String::from_iter(group.skipped.iter().map(|event| format!("to be skipped: {event}\n")));
-    format!("{}\n\n{members}\n\n{skipped}position: {}", table(HEADING, [row(group)]), position(group))
+    let loading =
+        String::from_iter(group.loading_from.iter().map(|it| format!("loading its state from: {it}\n")));
+    format!(
+        "{}\n\n{members}\n\n{loading}{skipped}position: {}",
+        table(HEADING, [row(group)]),
+        position(group)
+    )
 }

@@ -335,11 +335,12 @@ impl Scene {
                 other_sources: Vec::new(),
                 rejoin_of: None,
                 commit_every: Default::default(),
+                state_from: None,
                 timeout: AN_HOUR,
             })
         };
         vec![
-            (Request::of(Poll { member: member(), seen: None }), OF_GROUP),
+            (Request::of(Poll { member: member(), seen: None, is_restoring: false }), OF_GROUP),
             (Request::of(Release { member: member(), version: 0, ranges: Vec::new() }), OF_GROUP),
             (
                 Request::of(Rewind {
@@ -374,6 +375,7 @@ impl Scene {
                 }),
                 OF_GROUP,
             ),
+            (Request::of(FinishLoad { member: member(), version: 0 }), OF_GROUP),
             (Request::of(EvictMember { member: member() }), OF_GROUP),
             (Request::of(LeaveGroup { member: member() }), OF_GROUP),
             (join(member().group), &[Reader]),

@@ -9,7 +9,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Error, KeyRange, NewEvent, Result, Timestamp};
+use anabranch_model::{Error, Event, KeyRange, NewEvent, Result, Timestamp};
 use anabranch_platform::Task;
 use anabranch_wire::calls::control::{ChangelogMap, Membership, OpenChangelog, Poll};
 use bytes::BytesMut;
@@ -17,9 +17,9 @@ use tokio::sync::{OnceCell, mpsc};
 
 use super::Timer;
 use super::entry::Entry;
+use super::intake::Intake;
 use super::spill_map::{Memtable, SortKey};
 use crate::transport::{Hosts, Wait};
-use crate::writer::Buffer;
 use crate::{Allowance, ReadOptions, Reader, StoredEvent, Stream, Transaction};
 
 /// What a group has committed for one key.
@@ -50,9 +50,16 @@ impl Changelog {
             let (hosts, request) = (&self.hosts, OpenChangelog { member: self.member.clone() });
             let ChangelogMap { name, map } =
                 hosts.query_until(&request, hosts.settings.write_deadline, Wait::Suspicious).await?;
-            Ok(Stream::new(hosts, &Buffer::new(hosts.settings.write_buffer_bytes), name, map, None))
+            Ok(Stream::internal(hosts, name, map))
         };
         self.stream.get_or_try_init(open).await
+    }
+
+    pub fn encode(change: NewEvent, buffer: &mut BytesMut) -> Result<Event> {
+        if buffer.capacity() < ENCODING_BLOCK_BYTES / 8 {
+            *buffer = BytesMut::with_capacity(ENCODING_BLOCK_BYTES);
+        }
+        change.encode(buffer)
     }
 
     /// Gives [`Error::Replaced`] in place of a refusal, if the member has lost its place. Its group may have been reset
@@ -61,7 +68,8 @@ impl Changelog {
         if !error.is_refusal() {
             return error;
         }
-        let (hosts, request) = (&self.hosts, Poll { member: self.member.clone(), seen: None });
+        let (hosts, request) =
+            (&self.hosts, Poll { member: self.member.clone(), seen: None, is_restoring: false });
         match hosts.query_until(&request, hosts.settings.write_deadline, Wait::Suspicious).await {
             Err(dismissal @ Error::Replaced { .. }) => dismissal,
             _ => error,
@@ -103,12 +111,11 @@ impl Changes {
     pub async fn write(&mut self, transaction: &mut Transaction) -> Result<()> {
         let mut buffer = BytesMut::new();
         for (key, entry) in self.entries.entries().range((self.unwritten_from.clone(), Bound::Unbounded)) {
-            if buffer.capacity() < ENCODING_BLOCK_BYTES / 8 {
-                buffer = BytesMut::with_capacity(ENCODING_BLOCK_BYTES);
-            }
             let payload = (!entry.is_empty()).then_some(&entry[..]);
             let change = NewEvent { key: &key.bytes, payload, headers: &[], time: self.time };
-            transaction.append(self.changelog.open().await?, &change.encode(&mut buffer)?).await?;
+            transaction
+                .append(self.changelog.open().await?, &Changelog::encode(change, &mut buffer)?)
+                .await?;
             self.unwritten_from = Bound::Excluded(key.clone());
         }
         Ok(())
@@ -123,6 +130,7 @@ impl Changes {
 /// A read of some keys' state. It goes on in the background, so that a tick does not make it start again.
 pub struct Restore {
     pub keys: KeyRange,
+    pub intake: Intake,
     batches: mpsc::Receiver<Result<Option<Vec<StoredEvent>>>>,
     _task: Task,
 }
@@ -147,7 +155,7 @@ impl Restore {
             };
             _ = sender.send(end).await;
         };
-        Self { keys, batches, _task: env.spawn(run) }
+        Self { keys, intake: Intake::default(), batches, _task: env.spawn(run) }
     }
 
     /// `None` at the cut. Safe to cancel.

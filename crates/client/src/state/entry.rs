@@ -80,6 +80,11 @@ impl<'a> Entry<'a> {
     }
 }
 
+/// The entry of a key that has this value, and nothing else.
+pub fn entry_of_value(value: &[u8]) -> Encoded {
+    Entry { value: Some(value), ..Entry::default() }.encode()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use anabranch_model::{Timestamp, TxnId};
 
 use super::entry::{Encoded, Entry};
+use super::sorter::Sorter;
 use super::spill_file::DiskResult;
 use super::spill_map::{Memtable, SortKey, SpillMap};
 use crate::tuning::STATE_MEMORY_PARTS;
@@ -195,16 +196,28 @@ impl Layers {
     }
 
     fn reschedule(&mut self, key: &SortKey, old: &Encoded, new: &Encoded) -> DiskResult<()> {
-        let item = |entry| due(entry).map(|at| SortKey::new(at.0, &key.bytes));
-        let (old, new) = (item(old), item(new));
+        let (old, new) = (schedule_item(key, old), schedule_item(key, new));
         if old == new {
             return Ok(());
         }
         old.map_or(Ok(()), |old| self.schedule.set(old, Encoded::new()))?;
-        let Some(new) = new else { return Ok(()) };
-        self.schedule_floor = self.schedule_floor.take().into_iter().chain([new.clone()]).min();
-        self.schedule.set(new, Encoded::from_slice(&[1]))
+        new.map_or(Ok(()), |new| self.add_to_schedule(new))
     }
+
+    pub(super) fn add_to_schedule(&mut self, item: SortKey) -> DiskResult<()> {
+        self.schedule_floor = self.schedule_floor.take().into_iter().chain([item.clone()]).min();
+        self.schedule.set(item, Encoded::from_slice(&[1]))
+    }
+
+    /// It takes the memory of an overlay, since a worker takes no input while it restores.
+    pub(super) fn sorter(&self) -> Sorter {
+        Sorter::new(self.cache.folder.clone(), self.overlay_bytes)
+    }
+}
+
+/// The key under the time when its entry is next due, if ever.
+pub fn schedule_item(key: &SortKey, entry: &Encoded) -> Option<SortKey> {
+    due(entry).map(|at| SortKey::new(at.0, &key.bytes))
 }
 
 /// Decodes what the layers hold.

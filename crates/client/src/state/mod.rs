@@ -13,7 +13,9 @@
 
 mod changelog;
 mod entry;
+mod intake;
 mod layers;
+mod sorter;
 mod spill_file;
 mod spill_map;
 #[cfg(test)]
@@ -26,16 +28,18 @@ use std::sync::Arc;
 
 use anabranch_model::{Error, KeyRange, MAX_KEY_BYTES, Result, Timestamp, TxnId};
 use anabranch_wire::calls::control::{Abort, Membership};
+use futures::FutureExt;
 use rangemap::RangeSet;
 
 use crate::resumable::Resumable;
 use crate::transport::Hosts;
 use crate::tuning::SCHEDULE_ITEMS_PER_STEP;
 use crate::{StoredEvent, WorkerOptions};
-use changelog::{Changelog, Restore};
-pub use changelog::{Changes, KeyState, look_up};
+use changelog::Restore;
+pub use changelog::{Changelog, Changes, KeyState, look_up};
 use entry::{Encoded, Entry};
-pub use entry::{MAX_STATE_VALUE_BYTES, MAX_TIMERS_PER_KEY};
+pub use entry::{MAX_STATE_VALUE_BYTES, MAX_TIMERS_PER_KEY, entry_of_value};
+use intake::Intake;
 use layers::{Layers, decoded};
 use spill_file::DiskResult;
 use spill_map::SortKey;
@@ -305,28 +309,36 @@ impl StateStore {
             self.restore = Some(Restore::begin(&self.changelog, keys));
             return Ok(());
         };
-        let (keys, read) = (restore.keys, restore.next_batch().await);
-        match read.and_then(|batch| batch.map(|events| self.apply(&events)).transpose()) {
-            Ok(Some(())) => return Ok(()),
+        let read = match restore.intake.is_finishing() {
+            true => tokio::task::yield_now().map(|()| Ok(None)).await,
+            false => restore.next_batch().await,
+        };
+        let mut restore = self.restore.take().expect("it has just been used");
+        match read {
+            Ok(Some(events)) => self.apply(&mut restore.intake, &events)?,
+            Ok(None) if !self.on_layers(|layers| restore.intake.finish_some(layers))? => {}
             Ok(None) => {
                 self.changelog.hosts.env.count("state_restored");
-                self.restored.insert(hashes(keys));
+                self.restored.insert(hashes(restore.keys));
+                return Ok(());
             }
-            Err(Error::Truncated { .. }) => {}
-            Err(error) => {
-                self.restore = None;
-                return Err(error);
+            Err(Error::Truncated { .. }) => {
+                tracing::warn!(
+                    "a restore of state starts again, since compaction has removed a deletion that it may need"
+                );
+                return Ok(());
             }
+            Err(error) => return Err(error),
         }
-        self.restore = None;
+        self.restore = Some(restore);
         Ok(())
     }
 
-    fn apply(&mut self, events: &[StoredEvent]) -> Result<()> {
+    fn apply(&mut self, intake: &mut Intake, events: &[StoredEvent]) -> Result<()> {
         events.iter().try_for_each(|event| {
             Entry::decode(event.payload())?;
             let key = SortKey::new(event.key_hash().0.into(), event.key());
-            self.on_layers(|layers| layers.restore(key, Encoded::from_slice(event.payload())))
+            self.on_layers(|layers| intake.add(layers, (key, Encoded::from_slice(event.payload()))))
         })
     }
 

@@ -26,6 +26,11 @@ const TABLE: TableDefinition<Slice, Slice> = TableDefinition::new("state");
 /// redb's page.
 const BLOCK_BYTES: usize = 4096;
 
+#[cfg(test)]
+thread_local! {
+    pub static WRITTEN_BYTES: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 pub struct SpillFile {
     /// As of the last write. It is `None` during one, so that the pages which that replaces can be used again.
     table: Option<ReadOnlyTable<Slice, Slice>>,
@@ -117,6 +122,8 @@ impl Blocks {
     fn write(&mut self, first: usize, data: &[u8]) -> io::Result<()> {
         self.file.seek(SeekFrom::Start((first * BLOCK_BYTES) as u64))?;
         self.file.write_all(data)?;
+        #[cfg(test)]
+        WRITTEN_BYTES.set(WRITTEN_BYTES.get() + data.len());
         for (checksum, block) in self.checksums.iter_mut().skip(first).zip(data.chunks(BLOCK_BYTES)) {
             *checksum = Checksum::of(block);
         }

@@ -84,7 +84,7 @@ impl Memtable {
     }
 }
 
-fn entry_bytes((key, value): &(SortKey, Encoded)) -> usize {
+pub fn entry_bytes((key, value): &(SortKey, Encoded)) -> usize {
     ENTRY_BYTES + heap_bytes(&key.bytes) + heap_bytes(value)
 }
 
@@ -100,7 +100,7 @@ pub struct SpillMap {
     file_cache_bytes: usize,
     /// Where the next spill starts.
     sweep: SortKey,
-    folder: PathBuf,
+    pub(super) folder: PathBuf,
     pub(super) file: Option<SpillFile>,
 }
 
@@ -124,6 +124,11 @@ impl SpillMap {
     pub fn first_key(&self, from: Bound<&SortKey>) -> DiskResult<Option<SortKey>> {
         let on_disk = self.file.as_ref().map(|file| file.first_key(from)).transpose()?.flatten();
         Ok(self.memory.first_key(from).into_iter().chain(on_disk).min())
+    }
+
+    /// Whether it could be set without a spill.
+    pub fn has_room_for(&self, entry: &(SortKey, Encoded)) -> bool {
+        self.memory.bytes + entry_bytes(entry) <= self.limit_bytes
     }
 
     pub fn set(&mut self, key: SortKey, value: Encoded) -> DiskResult<()> {

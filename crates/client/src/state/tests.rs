@@ -6,8 +6,10 @@ use anabranch_model::{Timestamp, TxnId};
 use fastrand::Rng;
 
 use super::entry::{Encoded, Entry};
+use super::intake::Intake;
 use super::layers::{Layers, decoded};
-use super::spill_file::DiskResult;
+use super::sorter::Sorter;
+use super::spill_file::{DiskResult, WRITTEN_BYTES};
 use super::spill_map::SortKey;
 
 type Model = BTreeMap<SortKey, Encoded>;
@@ -100,4 +102,50 @@ fn damage_anywhere_in_the_file_gives_an_error_or_the_right_state() {
         }
     }
     assert!(errors > 5, "only {errors} rounds hit a page that was in use");
+}
+
+/// Each key has several entries, some with timers, and some are deleted.
+fn restore(layers: &mut Layers, keys: u32, rng: &mut Rng) -> Model {
+    let (mut intake, mut model) = (Intake::default(), Model::new());
+    for _ in 0..2 * keys {
+        let (key, value) = (key(rng.u32(..keys)), vec![rng.u8(..); rng.usize(..200)]);
+        let timers = Vec::from_iter(rng.bool().then(|| Timestamp(rng.u64(..1000))));
+        let entry = Entry { value: (rng.u8(..4) > 0).then_some(&value), expires_at: None, timers }.encode();
+        intake.add(layers, (key.clone(), entry.clone())).unwrap();
+        model.insert(key, entry);
+    }
+    while !intake.finish_some(layers).unwrap() {}
+    model.retain(|_, entry| !entry.is_empty());
+    model
+}
+
+#[test]
+fn a_restore_leaves_each_keys_last_entry_and_its_timer_in_any_amount_of_memory() {
+    for (seed, memory_bytes) in (0..8).zip([0, 8 << 10, 64 << 10, 8 << 20].into_iter().cycle()) {
+        let (mut layers, mut rng) = (Layers::new(std::env::temp_dir(), memory_bytes), Rng::with_seed(seed));
+        let mut model = restore(&mut layers, 500, &mut rng);
+        assert_eq!(contents(&layers).unwrap(), model);
+        change_some(&mut layers, &mut model, &mut rng);
+    }
+}
+
+#[test]
+fn what_a_restore_writes_to_disk_is_in_proportion_to_the_state() {
+    let [small, large] = [5_000, 40_000].map(|keys| {
+        WRITTEN_BYTES.set(0);
+        restore(&mut Layers::new(std::env::temp_dir(), 512 << 10), keys, &mut Rng::with_seed(1));
+        WRITTEN_BYTES.get() / keys as usize
+    });
+    assert!(large < 2 * small, "{small} and {large} bytes for each key");
+}
+
+#[test]
+fn damage_to_a_sorted_run_is_found() {
+    let mut sorter = Sorter::new(std::env::temp_dir(), 8 << 10);
+    (0..1000).for_each(|number| sorter.push((key(number), Encoded::from_slice(b"\x01value"))).unwrap());
+    sorter.raw().write_all_at(b"damage", 20_000).unwrap();
+    let all = sorter.finish().and_then(|mut sorted| {
+        std::iter::from_fn(|| sorted.pop().transpose()).collect::<Result<Vec<_>, _>>()
+    });
+    assert!(all.is_err());
 }

@@ -1,12 +1,13 @@
 //! Membership of a reader group, kept alive in the background for as long as this is held.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Error, GroupName, KeyRange, MemberName, Position, Result};
 use anabranch_platform::Task;
 use anabranch_wire::calls::control::{
-    Attempt, GroupOrigin, JoinGroup, LeaveGroup, Membership, Poll, Release, RequestId, Share,
+    Attempt, GroupOrigin, JoinGroup, LeaveGroup, Membership, Poll, Release, RequestId, Share, StateOrigin,
 };
 use futures::TryFutureExt;
 use parking_lot::Mutex;
@@ -25,6 +26,8 @@ pub struct Member {
     shares: watch::Receiver<Result<Share>>,
     /// When it sent the latest poll that has been answered. It cannot time out until `timeout` after that.
     confirmed_at: Arc<Mutex<Instant>>,
+    /// Each poll tells the controller.
+    is_restoring: Arc<AtomicBool>,
     timeout: Duration,
     last_attempt: Attempt,
     reserved_attempt: Option<Attempt>,
@@ -44,6 +47,7 @@ pub struct Terms {
     pub timeout: Duration,
     pub batch_timeout: BatchTimeout,
     pub commit_every: Duration,
+    pub state_from: Option<StateOrigin>,
     /// A sink's group must also record a start at the head as a position.
     pub is_sink: bool,
 }
@@ -51,7 +55,7 @@ pub struct Terms {
 impl Member {
     #[anabranch_platform::boxed]
     pub async fn join(sources: &[&Stream], group: GroupName, terms: Terms) -> Result<(Self, Share)> {
-        let Terms { name, start, timeout, batch_timeout, commit_every, is_sink } = terms;
+        let Terms { name, start, timeout, batch_timeout, commit_every, state_from, is_sink } = terms;
         sources.iter().try_for_each(|source| source.require_not_topic())?;
         let (source, hosts) = (sources[0], sources[0].hosts());
         for other in &sources[1..] {
@@ -79,6 +83,7 @@ impl Member {
                 other_sources: sources[1..].iter().map(|it| it.id()).zip(starts).collect(),
                 rejoin_of: None,
                 commit_every,
+                state_from: state_from.clone(),
             };
             Self::join_with(hosts, request, batch_timeout).map_err(cut_short)
         };
@@ -142,6 +147,7 @@ impl Member {
         let confirmed_at = Arc::new(Mutex::new(hosts.env.now()));
         let share = share_now(hosts, &membership).await.map_err(Error::in_doubt)?;
         let (sender, shares) = watch::channel(Ok(share.clone()));
+        let is_restoring = Arc::<AtomicBool>::default();
         let polling = hosts.env.spawn(poll(
             hosts.clone(),
             membership.clone(),
@@ -149,6 +155,7 @@ impl Member {
             wait,
             sender,
             confirmed_at.clone(),
+            is_restoring.clone(),
         ));
         let last_attempt = Attempt(hosts.attempt().0 / 2);
         Ok((
@@ -159,6 +166,7 @@ impl Member {
                 membership,
                 shares,
                 confirmed_at,
+                is_restoring,
                 timeout: request.timeout,
                 last_attempt,
                 reserved_attempt: None,
@@ -168,6 +176,10 @@ impl Member {
             },
             share,
         ))
+    }
+
+    pub fn set_restoring(&self, is_restoring: bool) {
+        self.is_restoring.store(is_restoring, Relaxed);
     }
 
     pub fn activity(&self) -> &Arc<Activity> {
@@ -256,7 +268,7 @@ fn cut_short(error: Error) -> Error {
 }
 
 pub async fn share_now(hosts: &Arc<Hosts>, member: &Membership) -> Result<Share> {
-    let request = Poll { member: member.clone(), seen: None };
+    let request = Poll { member: member.clone(), seen: None, is_restoring: false };
     hosts.query_until(&request, hosts.settings.write_deadline, Wait::Suspicious).await
 }
 
@@ -267,10 +279,13 @@ async fn poll(
     wait: Wait,
     shares: watch::Sender<Result<Share>>,
     confirmed_at: Arc<Mutex<Instant>>,
+    is_restoring: Arc<AtomicBool>,
 ) {
     loop {
         let sent = hosts.env.now();
-        let answer = hosts.query_until(&Poll { member: member.clone(), seen: Some(seen) }, None, wait).await;
+        let request =
+            Poll { member: member.clone(), seen: Some(seen), is_restoring: is_restoring.load(Relaxed) };
+        let answer = hosts.query_until(&request, None, wait).await;
         match answer.inspect(|_| *confirmed_at.lock() = sent) {
             Ok(share) if share.version <= seen => {}
             Ok(share) => {

@@ -13,6 +13,7 @@ mod held;
 mod idle_time;
 mod inputs;
 mod keyed;
+mod load;
 mod member;
 mod options;
 mod output;
@@ -198,9 +199,11 @@ impl Worker {
             timeout: options.member_timeout,
             batch_timeout: BatchTimeout::new(options.batch_timeout, options.transaction_timeout)?,
             commit_every: options.commit_every,
+            state_from: options.state_from.clone(),
             is_sink: false,
         };
-        let (member, share) = Member::join(sources, group, terms).await?;
+        let (mut member, share) = Member::join(sources, group, terms).await?;
+        let share = member.activity().clone().during(load::run(hosts, &mut member, share, &options)).await?;
         let (position, Share { version, wanted, .. }) = (Positions::of(&share), share.clone());
         let mut state = StateStore::new(hosts, &member.membership, &options);
         state.grant(&position::keys(&share.position), share.has_state);
@@ -315,6 +318,7 @@ impl Worker {
                 }
             };
             let is_restoring = self.state.is_restoring();
+            self.member.set_restoring(is_restoring);
             let takes_input = bytes > 0 && !is_restoring && !self.state.is_full();
             let until_timer =
                 self.state.next_due().filter(|_| takes_input).map(|due| due.since(env.wall_clock()));

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anabranch_model::Timestamp;
+use anabranch_wire::calls::control::StateOrigin;
 use anabranch_wire::calls::events::Ticks;
 
 use crate::tuning::RENEWALS_PER_TIMEOUT;
@@ -61,6 +62,9 @@ pub struct WorkerOptions {
     pub state_memory_bytes: usize,
     /// Where that is. `None` is the system's folder for temporary files. The files have no names, and go with the process.
     pub state_folder: Option<PathBuf>,
+    /// What a group that has no state yet loads it from. Joining then lasts until the group's workers have loaded it all.
+    /// It is loaded once, so a program can give this each time it runs, and the origin can be deleted afterwards.
+    pub state_from: Option<StateOrigin>,
 }
 
 impl Default for WorkerOptions {
@@ -80,6 +84,7 @@ impl Default for WorkerOptions {
             explicit_finish: false,
             state_memory_bytes: 256 << 20,
             state_folder: None,
+            state_from: None,
         }
     }
 }

@@ -94,6 +94,7 @@ impl Sink {
             timeout: member_timeout,
             batch_timeout: BatchTimeout::new(batch_timeout, Duration::ZERO)?,
             commit_every: SINK_CHECK_INTERVAL,
+            state_from: None,
             is_sink: true,
         };
         let (member, share) = Member::join(&[source], group.clone(), terms).await?;

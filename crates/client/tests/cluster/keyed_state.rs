@@ -75,7 +75,7 @@ impl Counter {
     }
 }
 
-fn decode(value: Option<Vec<u8>>) -> u64 {
+pub fn decode(value: Option<Vec<u8>>) -> u64 {
     value.map_or(0, |bytes| u64::from_le_bytes(bytes.try_into().unwrap()))
 }
 

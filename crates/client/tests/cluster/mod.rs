@@ -17,6 +17,7 @@ mod idle_workers;
 mod in_use;
 mod keyed_state;
 mod large_events;
+mod loaded_state;
 mod log;
 mod lone_writes;
 mod maintenance;

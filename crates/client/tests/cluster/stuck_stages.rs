@@ -34,6 +34,7 @@ async fn next_events(counter: &mut Counter) -> anabranch_client::Batch {
 #[test]
 fn a_hung_worker_is_named_in_the_status_and_loses_its_keys_by_default() {
     run(1, async |cluster| {
+        cluster.start_compactors();
         let ((input, output), log) = (streams(&cluster).await, Log::capture());
         let (mut sick, mut well) = pair(&cluster, named("sick")).await;
         write(&input, 0..KEYS).await;
@@ -147,6 +148,7 @@ fn an_event_that_outlasts_every_workers_default_timeout_is_still_committed() {
         let (_, output) = streams(&cluster).await;
         let cost = |number| if number == 30 { 150 * SECOND } else { Duration::ZERO };
         let both = async { tokio::join!(copier(&cluster, "ann", cost), copier(&cluster, "bob", cost)) };
+        cluster.world.set_time_limit(1000 * SECOND);
         cluster.world.env().timeout(800 * SECOND, both).await;
         require_exactly(&read(&output).await, 0..KEYS);
     });
@@ -198,6 +200,7 @@ fn a_skip_leaves_out_one_event_though_a_running_worker_has_made_its_output() {
 fn a_compacted_event_can_be_skipped() {
     run(1, async |cluster| {
         let (input, output) = streams(&cluster).await;
+        cluster.start_compactors();
         input.set_compaction(Some(Compaction { keep_tombstones: SECOND })).await.unwrap();
         cluster.until(async || input.compacted_until().await.unwrap().is_some()).await;
         input.worker("copy", named("ann")).await.unwrap().leave().await.unwrap();

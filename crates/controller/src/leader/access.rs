@@ -11,7 +11,7 @@ use anabranch_model::{
     ClientId, ClientName, Error, GroupName, Principal, Result, Right, StreamId, StreamName, TxnId, codec,
 };
 use anabranch_wire::calls::control::{
-    Commit, ControlCall, GetOwner, Identified, Identify, Membership, OnBehalfOf, Receipt,
+    Commit, ControlCall, GetOwner, Identified, Identify, Membership, OnBehalfOf, Receipt, StateOrigin,
 };
 use anabranch_wire::rpc::Inbound;
 use anabranch_wire::voucher::WritePermit;
@@ -159,6 +159,7 @@ impl Rules<'_> {
                     .other_sources
                     .iter()
                     .try_for_each(|source| self.stream(Right::Read, source.0))?;
+                self.state.new_origin(&call.request).map_or(Ok(()), |origin| self.origin(origin))?;
                 let (groups, group) = (&self.state.groups, &call.request.group);
                 if let Some(sources_of_freed) = groups.sources_of(group).filter(|_| groups.is_freed(group)) {
                     return self.streams(Right::Read, &sources_of_freed);
@@ -175,6 +176,7 @@ impl Rules<'_> {
             C::Rewind(call) => self.group(&call.request.member.group),
             C::LeaveGroup(call) => self.group(&call.request.member.group),
             C::OpenChangelog(call) => self.group(&call.request.member.group),
+            C::FinishLoad(call) => self.group(&call.request.member.group),
             C::EvictMember(call) => self.group(&call.request.member.group),
             C::SkipEvent(call) => self.group(&call.request.group),
             C::ResetGroup(call) => self.group(&call.request.group),
@@ -243,6 +245,16 @@ impl Rules<'_> {
             let remedy = format_args!("may not use group {group}'s state; it needs --write '{}*'", it.name);
             self.principal.require_that(self.principal.may(Right::Write, &it.name), remedy)
         })
+    }
+
+    fn origin(&self, origin: &StateOrigin) -> Result<()> {
+        match origin {
+            StateOrigin::Stream(name) => self.principal.require(Right::Read, name),
+            StateOrigin::Group(name) => {
+                self.group(name)?;
+                self.state.groups.changelog(name).map_or(Ok(()), |id| self.stream(Right::Read, id))
+            }
+        }
     }
 
     fn member(&self, member: Option<&Membership>) -> Result<()> {

@@ -32,8 +32,12 @@ fn problem_of(group: &GroupDescription, now: Timestamp) -> Option<Problem> {
     let last_commit = worst.last_commit.map_or("has no commit on record".into(), |at| {
         format!("last committed {} s ago", now.since(at).as_secs())
     });
+    let loading = group
+        .loading_from
+        .as_ref()
+        .map_or(String::new(), |it| format!("it is loading its state from {it}, and "));
     let detail = format!(
-        "its oldest unread event has waited {} s. Workers that are behind: {} of {}. The furthest is {}, which {last_commit}",
+        "{loading}its oldest unread event has waited {} s. Workers that are behind: {} of {}. The furthest is {}, which {last_commit}",
         group.lag_seconds,
         group.members_behind(),
         group.members.len(),

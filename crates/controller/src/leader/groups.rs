@@ -1,12 +1,12 @@
 //! Calls about reader groups, and noticing members that have stopped polling.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anabranch_model::{Error, Generation, GroupName, Result, StreamId};
 use anabranch_wire::calls::control::{
-    ChangelogMap, ControlCall, DeleteGroup, EvictMember, JoinGroup, LeaveGroup, ListGroups, Membership,
-    OpenChangelog, Poll, Release, ResetGroup, Rewind, SkipEvent,
+    ChangelogMap, ControlCall, DeleteGroup, EvictMember, FinishLoad, JoinGroup, LeaveGroup, ListGroups,
+    Membership, OpenChangelog, Poll, Release, ResetGroup, Rewind, SkipEvent,
 };
 use anabranch_wire::rpc::{Inbound, Responder};
 
@@ -25,9 +25,15 @@ pub struct Attendance {
     /// A member has one held at most.
     polls: BTreeMap<Generation, Responder<Poll>>,
     poll_ends: Timers<Generation>,
+    /// Those whose last poll said that they have all their state.
+    restored: BTreeSet<Generation>,
 }
 
 impl Attendance {
+    pub fn may_be_restoring(&self, member: Generation) -> bool {
+        !self.restored.contains(&member)
+    }
+
     pub fn drop_callers(&mut self) {
         self.polls.clear();
     }
@@ -69,6 +75,7 @@ impl Leader {
         self.answer_poll(member.generation);
         if self.state().groups.member(&member).is_err() {
             self.attendance.members.remove(&member.generation);
+            self.attendance.restored.remove(&member.generation);
             self.attendance.expiries.cancel(member.generation);
         }
     }
@@ -103,8 +110,15 @@ impl Leader {
         self.journal.answer(responder, joined);
     }
 
-    pub(super) fn poll(&mut self, Inbound { request: Poll { member, seen }, responder, .. }: Inbound<Poll>) {
+    pub(super) fn poll(&mut self, Inbound { request, responder, .. }: Inbound<Poll>) {
+        let Poll { member, seen, is_restoring } = request;
         self.note_alive(&member, Duration::ZERO);
+        if seen.is_some() && self.state().groups.member(&member).is_ok() {
+            match is_restoring {
+                true => self.attendance.restored.remove(&member.generation),
+                false => self.attendance.restored.insert(member.generation),
+            };
+        }
         match self.state().groups.member(&member).map(|it| (it.version, it.timeout)) {
             Ok((version, timeout)) if Some(version) == seen => {
                 self.answer_poll(member.generation);
@@ -121,6 +135,11 @@ impl Leader {
         self.note_alive(&member, Duration::ZERO);
         let released = self.enact(self.state().admit_release(request, &self.bounds()));
         self.journal.answer_freshly(responder, released.and_then(|()| self.state().share(&member)));
+    }
+
+    pub(super) fn finish_load(&mut self, Inbound { request, responder, .. }: Inbound<FinishLoad>) {
+        let finished = self.enact(self.state().admit_finish_load(&request));
+        self.journal.answer_freshly(responder, finished.and_then(|()| self.state().share(&request.member)));
     }
 
     pub(super) fn rewind(&mut self, Inbound { request, responder, .. }: Inbound<Rewind>) {

@@ -504,6 +504,7 @@ impl Leader {
             ControlCall::DeleteGroup(call) => self.delete_group(call),
             ControlCall::ResetGroup(call) => self.reset_group(call),
             ControlCall::Rewind(call) => self.rewind(call),
+            ControlCall::FinishLoad(call) => self.finish_load(call),
             ControlCall::EvictMember(call) => self.evict_member(call),
             ControlCall::SkipEvent(call) => self.skip_event(call),
             ControlCall::OpenChangelog(call) => self.open_changelog(call),

@@ -42,7 +42,13 @@ pub(super) fn begin_if_due(leader: &mut Leader, id: StreamId) {
         return;
     };
     let length = |segment| leader.hosts.meter.length(segment, &state.streams);
-    let Some(record) = state.admit_pass(stream, length, leader.uptime, &pace, &bounds.limits) else { return };
+    let is_being_restored =
+        || state.groups.generations_using(&stream.name).any(|it| leader.attendance.may_be_restoring(it));
+    let Some(record) =
+        state.admit_pass(stream, length, is_being_restored, leader.uptime, &pace, &bounds.limits)
+    else {
+        return;
+    };
     let (room, owner) = (state.require_room_for_base(stream, &bounds), stream.owner().clone());
     if let Err(error) = &room
         && (stream.has_outgrown_base() || leader.overdrafts.contains_key(&owner))

@@ -20,12 +20,14 @@ impl State {
     pub fn plan_changelog(&self, name: &GroupName, limits: &Limits) -> Result<CreateStream> {
         let group = &self.groups.groups[name];
         let (mut names, mut segments) = (Vec::new(), group.member_count() / MEMBERS_PER_CHANGELOG_SEGMENT);
-        for (source, _) in group.sources() {
+        for source in group.inputs() {
             let source = self.streams.get(source)?;
             source.name.require_not_changelog("keep state in a stage that reads")?;
             names.push(&source.name);
             segments = segments.max(source.latest.segments.len());
         }
+        let loaded = group.loading_from().map(|id| self.streams.get(id)).transpose()?;
+        segments = segments.max(loaded.map_or(0, |stream| stream.latest.segments.len()));
         let most = CHANGELOG_SEGMENTS.min(limits.segments);
         let segments = most.min(segments as u32);
         Ok(CreateStream {

@@ -234,11 +234,13 @@ impl Streams {
 }
 
 impl State {
-    /// Gives a record if a pass is due. `length` is as for [`Streams::kept_bytes`].
+    /// Gives a record if a pass is due. `length` is as for [`Streams::kept_bytes`]. A restore of state has no position
+    /// here, so only the leader can say that one needs the tombstones.
     pub fn admit_pass(
         &self,
         stream: &Stream,
         length: impl Fn(SegmentId) -> Offset,
+        is_being_restored: impl Fn() -> bool,
         now: Uptime,
         pace: &CompactionPace,
         limits: &Limits,
@@ -246,7 +248,9 @@ impl State {
         let compacted = &stream.compacted;
         let setting = compacted.setting.filter(|_| compacted.pass.is_none() && stream.is_published())?;
         let drops_tombstones = compacted.next_horizon.as_ref().is_some_and(|(at, horizon)| {
-            now.since(*at) >= setting.keep_tombstones && self.have_groups_passed(stream.id(), &horizon.cut)
+            now.since(*at) >= setting.keep_tombstones
+                && self.have_groups_passed(stream.id(), &horizon.cut)
+                && !is_being_restored()
         });
         let new_bytes =
             self.streams.written_bytes(stream, length).saturating_sub(stream.retained.head_bytes());

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anabranch_model::Resource::{self, MemberTimeoutSeconds, MetadataBytes};
 use anabranch_model::{
     AbortReason, ClientName, Error, Generation, GroupName, KeyRange, MemberName, Position, Result, Right,
-    StreamId, Timestamp, TxnId,
+    StreamId, StreamName, Timestamp, TxnId,
 };
 use anabranch_wire::calls::control::{
     Attempt, GroupOrigin, JoinGroup, MemberDescription, Membership, Release, RequestId, Share,
@@ -19,6 +19,7 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::{Bill, Purpose, bytes_of};
+use super::loads::InitialState;
 use super::position::{Spots, key_range, span, spots_within};
 use super::rejoins::Rejoins;
 use super::shares::Dues;
@@ -47,7 +48,7 @@ pub struct Groups {
 pub(super) struct Group {
     pub stream: StreamId,
     pub committed: Spots,
-    members: BTreeMap<MemberName, Member>,
+    pub members: BTreeMap<MemberName, Member>,
     /// Who should hold which keys.
     dues: Dues,
     /// Held by no one.
@@ -72,6 +73,8 @@ pub(super) struct Group {
     /// to the head replaces one that is lost.
     pub start: Option<Position>,
     pub skips: Skips,
+    /// `None` unless a load has begun since it was made, or since its state was cleared.
+    pub initial_state: Option<InitialState>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -82,7 +85,7 @@ pub struct Member {
     joined_by: RequestId,
     /// The latest with which it has begun or joined a transaction.
     last_attempt: Option<Attempt>,
-    held: RangeSet<u64>,
+    pub(super) held: RangeSet<u64>,
     due: Option<KeyRange>,
     /// The undecided ones that it has joined.
     transactions: BTreeSet<TxnId>,
@@ -174,7 +177,7 @@ impl Group {
     }
 
     /// Gives free keys to whoever is due them, and a new version to those members and to `changed`.
-    fn grant(&mut self, group: &GroupName, mut changed: BTreeSet<MemberName>, changes: &mut Vec<Change>) {
+    pub fn grant(&mut self, group: &GroupName, mut changed: BTreeSet<MemberName>, changes: &mut Vec<Change>) {
         for free in self.free.iter().map(key_range).collect::<Vec<_>>() {
             for (keys, name) in self.dues.within(free) {
                 self.free.remove(span(keys));
@@ -228,6 +231,12 @@ impl Groups {
     pub fn memberships(&self) -> impl Iterator<Item = Membership> {
         let groups = self.groups.iter();
         groups.flat_map(|(group, it)| it.members.iter().map(|(name, member)| member.membership(group, name)))
+    }
+
+    /// Those of the group whose state this stream holds, if any.
+    pub fn generations_using(&self, changelog: &StreamName) -> impl Iterator<Item = Generation> {
+        let group = changelog.as_changelog().and_then(|name| self.groups.get(&name.group.parse().ok()?));
+        group.into_iter().flat_map(|group| group.members.values().map(|member| member.generation))
     }
 
     /// The answer to a join that has been applied.
@@ -331,6 +340,9 @@ impl State {
         }
         self.require_sources(&request.group, &Vec::from_iter(sources.iter().map(|source| source.0)))?;
         let (mut admitted, mut places, mut is_administrator) = (Vec::new(), 0, true);
+        if let Some(loaded) = self.admit_load(request)? {
+            places += self.streams.get(loaded)?.head_places();
+        }
         for (id, start) in sources {
             let (stream, start) = (self.streams.get_unless_base(id)?, start.filter(|_| existing.is_none()));
             let start =
@@ -421,7 +433,8 @@ impl State {
     pub(super) fn charge_group(&mut self, name: &GroupName) {
         let group = self.groups.group_mut(name);
         let start_places = group.start.as_ref().map_or(0, |start| start.places.len());
-        let fragments = group.places() + start_places + group.held_ranges + group.free.len();
+        let fragments =
+            group.places() + start_places + group.held_ranges + group.free.len() + group.unloaded_ranges();
         let bytes = group_bytes(name, &group.bill.owner, fragments)
             + group.members_bytes
             + group.skips.bytes()
@@ -449,10 +462,12 @@ impl State {
             wanted: member.wanted(),
             has_state: group.changelog.is_some(),
             skipped: group.skips.within(|keys| member.holds(keys)),
+            load: self.load_of(group, member),
         })
     }
 
     pub(super) fn join_group(&mut self, request: JoinGroup, owner: Owner, is_administrators: bool) {
+        let new_origin = self.new_origin(&request).cloned();
         let JoinGroup {
             request_id,
             group: name,
@@ -464,6 +479,7 @@ impl State {
             other_sources,
             rejoin_of,
             commit_every,
+            state_from: _,
         } = request;
         if !self.groups.groups.contains_key(&name) {
             let committed = self.starting_spots(stream, start.clone());
@@ -488,8 +504,14 @@ impl State {
                 rejoins: None,
                 start: start.filter(|_| origin.is_some()),
                 skips: Skips::default(),
+                initial_state: None,
             };
             self.groups.groups.insert(name.clone(), group);
+        }
+        if let Some(origin) = new_origin {
+            self.begin_load(&name, origin);
+            // A former member would take input during the load.
+            self.groups.group_mut(&name).rejoins = None;
         }
         let group = self.groups.groups.get_mut(&name).expect("it exists by now");
         if origin.is_some() {

@@ -27,7 +27,7 @@ impl State {
     ) -> Result<Record> {
         let group = &self.groups.groups[&join.group];
         let sources: Vec<_> =
-            group.sources().map(|(id, _)| Ok(&self.streams.get(id)?.name)).collect::<Result<_>>()?;
+            group.inputs().map(|id| Ok(&self.streams.get(id)?.name)).collect::<Result<_>>()?;
         let changelog_name =
             group.changelog.map(|_| ChangelogName::of(&join.group, &sources, Some(&heir))).transpose()?;
         if let Some(name) = changelog_name.as_ref().filter(|name| self.streams.deleting(name).is_some()) {

@@ -41,6 +41,9 @@ static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
         .added("MemberDescription", "commit_every")
         .added("Member", "commit_every")
         .added("Group", "skips")
+        .added("Group", "initial_state")
+        .added("JoinGroup", "state_from")
+        .added("GroupDescription", "loading_from")
         .added("ContainerAssignment", "stand_in")
         .added("ContainerAssignment", "stranded_owner")
         .converted("PlacementChange", "Move", |LoneMove { container, host, epoch }| {

@@ -22,6 +22,7 @@ mod id_map;
 mod in_use;
 mod inheritance;
 mod lag;
+mod loads;
 mod losses;
 mod merging;
 pub mod migration;
@@ -193,6 +194,8 @@ pub enum Record {
         event: EventId,
         key_hash: KeyHash,
     },
+    /// The keys that the member holds have all their initial state.
+    FinishLoad(Membership),
 }
 
 /// What a record did that someone may be waiting for.
@@ -310,6 +313,7 @@ impl State {
             Record::ShareOut(group) => self.share_out(&group),
             Record::Release(member, ranges) => self.release(&member, &ranges),
             Record::LeaveGroup(member) => self.leave_group(&member),
+            Record::FinishLoad(member) => self.finish_load(&member),
             Record::SkipEvent { group, stream, event, key_hash } => {
                 self.skip_event(&group, stream, event, key_hash)
             }

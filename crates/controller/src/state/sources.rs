@@ -48,12 +48,11 @@ impl State {
             )));
         }
         let Some(group) = self.groups.groups.get(name) else { return Ok(()) };
-        if distinct == group.sources().map(|(id, _)| id).collect() {
+        if distinct == group.inputs().collect() {
             return Ok(());
         }
-        let names = Vec::from_iter(
-            group.sources().filter_map(|(id, _)| Some(self.streams.get(id).ok()?.name.as_str())),
-        );
+        let names =
+            Vec::from_iter(group.inputs().filter_map(|id| Some(self.streams.get(id).ok()?.name.as_str())));
         Err(Error::Invalid(format!("group {name} reads {}", names.join(" and "))))
     }
 
@@ -85,6 +84,7 @@ impl State {
     pub fn admit_reset(&self, request: &ResetGroup, bounds: &Bounds) -> Result<Record> {
         let ResetGroup { group: name, to, state, .. } = request;
         let group = self.groups.groups.get(name).ok_or_else(|| Error::NotFound(format!("group {name}")))?;
+        group.require_not_loading(name)?;
         group.require_stopped(name)?;
         if group.changelog.is_some() && state.is_none() {
             return Err(Error::Invalid(format!(
@@ -169,7 +169,7 @@ impl State {
         }
         group.forget_passed_skips();
         if clears_state {
-            group.changelog = None;
+            (group.changelog, group.initial_state) = (None, None);
         }
         self.charge_group(name);
     }
@@ -232,6 +232,7 @@ impl State {
             is_lag_unknown: false,
             members: group.describe_members(),
             skipped: group.skips.within(|_| true),
+            loading_from: group.loading_from().and_then(|id| Some(self.streams.get(id).ok()?.name.clone())),
             changelog: group.changelog.and_then(|id| Some(self.streams.get(id).ok()?.name.clone())),
         }
     }

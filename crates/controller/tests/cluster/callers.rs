@@ -77,6 +77,7 @@ impl Caller {
             other_sources: Vec::new(),
             rejoin_of: None,
             commit_every: Default::default(),
+            state_from: None,
             timeout: 600 * SECOND,
         })
         .await

@@ -247,6 +247,7 @@ fn a_late_join_does_not_bring_back_a_group_of_a_client_that_has_been_freed() {
             other_sources: Vec::new(),
             rejoin_of: None,
             commit_every: Default::default(),
+            state_from: None,
             timeout: 60 * SECOND,
         };
         ann.call(&join("first").await).await.unwrap();
@@ -277,6 +278,7 @@ fn a_client_that_may_read_nothing_can_neither_supersede_a_join_nor_answer_for_it
             other_sources: Vec::new(),
             rejoin_of: None,
             commit_every: Default::default(),
+            state_from: None,
             timeout: 60 * SECOND,
         };
         let later = mallory.request_id().await;

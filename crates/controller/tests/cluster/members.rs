@@ -24,6 +24,7 @@ fn member(cluster: &Cluster, peer: &Peer, stream: StreamId, number: u64) -> Task
             other_sources: Vec::new(),
             rejoin_of: None,
             commit_every: Default::default(),
+            state_from: None,
             timeout: 6 * SECOND,
         };
         let member = loop {
@@ -34,7 +35,7 @@ fn member(cluster: &Cluster, peer: &Peer, stream: StreamId, number: u64) -> Task
         };
         let mut seen = None;
         loop {
-            let result = match peer.call(&Poll { member: member.clone(), seen }).await {
+            let result = match peer.call(&Poll { member: member.clone(), seen, is_restoring: false }).await {
                 Ok(share) if !share.wanted.is_empty() => {
                     peer.call(&Release {
                         member: member.clone(),

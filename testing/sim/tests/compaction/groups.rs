@@ -100,6 +100,7 @@ fn no_group_can_read_a_base_as_a_stream() {
             other_sources: Vec::new(),
             rejoin_of: None,
             commit_every: Default::default(),
+            state_from: None,
             timeout: AGES,
         };
         let joined = host.call(&join).await;

@@ -168,12 +168,17 @@ fn a_commit_is_refused_unless_it_starts_at_the_committed_position() {
             other_sources: Vec::new(),
             rejoin_of: None,
             commit_every: Default::default(),
+            state_from: None,
             timeout: AGES,
         };
         let member = host.call(&join).await.unwrap();
-        let mut share = host.call(&Poll { member: member.clone(), seen: None }).await.unwrap();
+        let mut share =
+            host.call(&Poll { member: member.clone(), seen: None, is_restoring: false }).await.unwrap();
         while share.position != (Position { cluster: None, ..start.clone() }) {
-            share = host.call(&Poll { member: member.clone(), seen: Some(share.version) }).await.unwrap();
+            share = host
+                .call(&Poll { member: member.clone(), seen: Some(share.version), is_restoring: false })
+                .await
+                .unwrap();
         }
         let advance = async |from: &Position, to: &Position| {
             let txn = rig.client.begin(AGES).await.unwrap().id();

@@ -336,6 +336,7 @@ impl Story {
             other_sources: Vec::new(),
             rejoin_of: None,
             commit_every: Default::default(),
+            state_from: None,
             timeout: TIMEOUT,
         }
     }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_wire::calls::control::{NamePart, SkipEvent};
+use anabranch_wire::calls::control::{FinishLoad, NamePart, SkipEvent, StateOrigin};
 use fastrand::Rng;
 
 use super::*;
@@ -35,7 +35,7 @@ kinds! {
     CreateTrackedStream AcceptLosses Backlogs
     Cut Retain Begin JoinTxn Renew HandIn Close Commit Abort Sweep GiveUpPieces JoinGroup ShareOut Release LeaveGroup
     DeleteGroup FreeClient AdoptStream WithholdOrders ReleaseOrders Forget Compaction CreateChangelog BeginChained
-    SkipEvent ResetGroup InheritGroup JoinAsGuest NamePart CountParts BackupFolder
+    SkipEvent FinishLoad ResetGroup InheritGroup JoinAsGuest NamePart CountParts BackupFolder
 }
 
 struct Caller {
@@ -216,10 +216,21 @@ impl Caller {
     fn join(&mut self) -> Option<()> {
         let group = self.name(&GROUPS)?;
         let drawn = Vec::from_iter(BTreeSet::from([self.stream()?, self.stream()?]));
-        let sources = self.story.state.groups.sources_of(&group).unwrap_or(drawn);
+        let sources = self.story.state.groups.groups.get(&group).map_or(drawn, |it| it.inputs().collect());
+        let state_from = match self.rng.u8(..8) {
+            0 => Some(StateOrigin::Stream(self.name(&STREAMS)?)),
+            1 => Some(StateOrigin::Group(self.name(&GROUPS)?)),
+            _ => None,
+        };
         let (member, start) = (self.any(CLIENTS)?, self.position(sources[0]).filter(|_| self.rng.bool()));
         let other_sources = sources[1..].iter().map(|&id| (id, None)).collect();
-        let join = JoinGroup { group, start, other_sources, ..self.story.join_request(sources[0], member) };
+        let join = JoinGroup {
+            group,
+            start,
+            other_sources,
+            state_from,
+            ..self.story.join_request(sources[0], member)
+        };
         self.request(self.story.state.admit_join_group(&join, &self.story.bounds()).ok()??)
     }
 
@@ -227,7 +238,8 @@ impl Caller {
         let member = self.member()?;
         let Share { version, wanted, position, other_positions, has_state, .. } = self.story.share(&member);
         let from = self.any(other_positions.into_iter().chain([position]))?;
-        match self.rng.u8(..10) {
+        match self.rng.u8(..11) {
+            10 => self.story.state.admit_finish_load(&FinishLoad { member, version }).ok()?,
             9 => {
                 let places = self.position(from.stream)?.places;
                 let place = self.any(places)?;
@@ -323,7 +335,7 @@ impl Caller {
         let Some(new_base) = stream.compacted.new_base() else {
             let pace = CompactionPace { least_segment_bytes: 1, quiet_interval: Duration::ZERO };
             let length = |segment| self.story.lengths.get(&segment).copied().unwrap_or_default();
-            return state.admit_pass(stream, length, state.clock.uptime, &pace, &self.story.limits);
+            return state.admit_pass(stream, length, || false, state.clock.uptime, &pace, &self.story.limits);
         };
         let keys = self.any(self.story.segments(new_base))?.range;
         self.story.state.streams.admit_finish_part(FinishPart {

@@ -1,5 +1,6 @@
 //! Reader groups.
 
+use std::fmt;
 use std::time::Duration;
 
 use anabranch_model::{
@@ -33,6 +34,28 @@ pub struct JoinGroup {
     pub rejoin_of: Option<Generation>,
     /// It only decides from what lag the group is called behind.
     pub commit_every: Duration,
+    /// What the group's state is loaded from, before any member takes input. A group that has been loaded remembers it.
+    pub state_from: Option<StateOrigin>,
+}
+
+/// Where a stage's state comes from at first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StateOrigin {
+    /// Each key's latest payload is its value, unless that is a tombstone. If the stage reads this stream too, it gets only
+    /// the events that follow those which were loaded.
+    Stream(StreamName),
+    /// Its values and timers, and with them its positions in the sources that both read. It must be stopped until the load
+    /// has ended.
+    Group(GroupName),
+}
+
+impl fmt::Display for StateOrigin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Stream(name) => write!(f, "stream {name}"),
+            Self::Group(name) => write!(f, "group {name}"),
+        }
+    }
 }
 
 /// Where a group was asked to start. Unlike the position of a head or a tail, it is the same whenever a program runs.
@@ -57,6 +80,8 @@ pub struct Membership {
 pub struct Poll {
     pub member: Membership,
     pub seen: Option<u64>,
+    /// With `seen`: it is reading the changelog, whose tombstones must therefore stay.
+    pub is_restoring: bool,
 }
 
 /// A member's keys. It loses some only by releasing them, leaving or being replaced.
@@ -74,6 +99,24 @@ pub struct Share {
     pub has_state: bool,
     /// Events of these keys that it must pass over, in order.
     pub skipped: Vec<EventId>,
+    /// While the group's state is being loaded. No member takes input until then.
+    pub load: Option<Load>,
+}
+
+/// A member's part in loading its group's state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    pub stream: StreamName,
+    /// The committed position there of those of its keys that have yet to be loaded.
+    pub from: Position,
+}
+
+/// Says that all the member's keys are loaded, up to a cut that was taken after it got them. Ignored unless `version` is the
+/// share's latest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinishLoad {
+    pub member: Membership,
+    pub version: u64,
 }
 
 /// Finds the stream that holds the state of the member's group, and creates it if need be.
@@ -146,6 +189,8 @@ pub struct GroupDescription {
     pub changelog: Option<StreamName>,
     /// The events that it has been told to pass over, and has yet to.
     pub skipped: Vec<EventId>,
+    /// The stream that its state is being loaded from. That is among its sources until the load ends.
+    pub loading_from: Option<StreamName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

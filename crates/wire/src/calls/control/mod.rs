@@ -79,6 +79,7 @@ crate::service! {
         48: Rewind -> (),
         49: EvictMember -> (),
         50: SkipEvent -> (),
+        51: FinishLoad -> Share,
 
         60: GetStatus -> Status,
         61: ChangeNode -> Pending,
