@@ -22,7 +22,10 @@ Other exceptions make none once such a call has waited half a second, which cove
 | No letter for any timeout | A stage could not set aside an event that always takes too long. |
 | Count only the calls in the block's context | That was the first fix. A thread pool does not carry contexts. |
 
-The rule errs towards the input coming again. A program that waits under half a second for a thread, and then raises an exception that is no timeout, has given its own verdict, and gets a letter.
+That still made a letter if the program waited under half a second, since the verdict was given at once. Now the block waits until each call that was unanswered when it failed has been answered, or has had its half second.
+A look-up that was cancelled goes on in the background for that long. So the length of the program's own wait no longer matters, and a bad event beside a healthy call costs that call's time.
+
+The rule errs towards the input coming again. What it cannot see is a call that the cluster answers within half a second, though later than the program would wait, or a cancelled call that changes something. If such a program raises an exception that is no timeout, that is its own verdict.
 
 ## Test
 

@@ -79,6 +79,8 @@ impl<'a> Scene<'a> {
                 position,
                 wanted: Vec::new(),
                 has_state: false,
+                skipped: Vec::new(),
+                load: None,
                 other_positions: Vec::new(),
             },
             txn: TxnId(0),

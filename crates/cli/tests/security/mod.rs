@@ -9,6 +9,7 @@ mod containers;
 mod datagrams;
 mod every_call;
 mod lapsed_rights;
+mod loaded_state;
 mod neighbours;
 pub mod raw;
 mod read_only;

@@ -148,8 +148,19 @@ impl Caller {
                 _ => false,
             };
             let kept = after.groups.groups.get(name);
-            let is_whole =
-                kept.is_some_and(|it| it.changelog == group.changelog && it.sources().eq(group.sources()));
+            // A load begins at its stream's head, in a group that has no state, and its end drops that source.
+            let loaded = match record {
+                Record::FinishLoad(member) if member.group == *name => group.loading_from(),
+                _ if is_stopped && group.changelog.is_none() && group.loading_from().is_none() => {
+                    kept.and_then(|it| it.loading_from())
+                }
+                _ => None,
+            };
+            let is_other = |source: &(StreamId, &Spots)| Some(source.0) != loaded;
+            let is_whole = kept.is_some_and(|it| {
+                it.changelog == group.changelog
+                    && it.sources().filter(is_other).eq(group.sources().filter(is_other))
+            });
             assert!(is_whole || may_change, "{name}: {record:?}");
         }
         if let Record::ConfigureStream(id, _) = *record {

@@ -1,0 +1,7 @@
+# Tests that evictions, skips and loads changed
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| The HTTP tour of groups, in `the_server_does_all_that_the_document_describes_and_says_only_what_it_allows` and `a_group_is_closed_to_strangers_and_to_mere_readers_of_its_source` | The tour evicts its worker, which used to leave beforehand, and skips an event | Every earlier request is still made, with the same assertions |
+| The controller's `random_calls` | It also draws skips, loads and their ends, so each seed makes other calls. A group's position in the stream that it loads may change when the load begins or ends | It still requires every kind of record, and that no other position or changelog changes |
+| Tests that build a `JoinGroup` or a `Poll` | They give the new fields their defaults | No assertion has changed |
