@@ -53,8 +53,9 @@ def test_a_stage_can_be_stopped_while_its_group_loads(client: Client, stream: st
         writer.write("", "has no key")
     # This worker fails, and its keys stay unloaded until its timeout.
     failed = python(f"""
+        stage = client.stage("{stream}", source="{stream}", state_from_stream="{table}", member_timeout=300)
         try:
-            next(iter(client.stage("{stream}", source="{stream}", state_from_stream="{table}", member_timeout=300)))
+            next(iter(stage))
         except anabranch.RefusedError:
             print("refused")
     """)

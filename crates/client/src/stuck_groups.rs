@@ -6,6 +6,9 @@ use futures::future::OptionFuture;
 
 use crate::{Client, ReadOptions, Start, StoredEvent, Stream};
 
+/// A gateway may be making several searches for one caller.
+const SEARCH_BUFFER_BYTES: u32 = 1 << 20;
+
 impl Client {
     /// Gives a worker's keys to the others at once, and aborts its open transaction. It rejoins when its stage next takes a
     /// step, so this frees a group from one that has hung, and does not stop one that is well.
@@ -72,7 +75,14 @@ async fn find_after(stream: &Stream, committed: Position, id: EventId) -> Result
     };
     let (from, until) = (Start::At(committed), Some(stream.tail().await?));
     let mut reader = stream
-        .reader(ReadOptions { from, until, until_or_later: true, keys, ..ReadOptions::default() })
+        .reader(ReadOptions {
+            from,
+            until,
+            until_or_later: true,
+            keys,
+            buffer_bytes: SEARCH_BUFFER_BYTES,
+            ..ReadOptions::default()
+        })
         .await?;
     while reader.position().places.iter().any(|place| place.next_id() <= id) {
         let Some(events) = reader.next_batch().await? else { break };
