@@ -70,7 +70,7 @@ fn every_balance_is_loaded_before_any_payment_through_crashes_pauses_scales_and_
         let start = async |name| {
             world.node(name).crash();
             let options = WorkerOptions { member_timeout: SECOND / 2, ..from_stream(name, "table") };
-            world.node(name).env().spawn(add_up(cluster.client(name).await, options))
+            (name, world.node(name).env().spawn(add_up(cluster.client(name).await, options)))
         };
         let (names, mut workers) = (["ann", "bob", "cy"], Vec::new());
         let mut rounds_during_load = 0;
