@@ -10,8 +10,8 @@
 use std::cmp::Ordering;
 
 use anabranch_model::{
-    CallerId, ClientId, Error, EventHeader, KeyHash, KeyRange, Offset, Resource, Result, SegmentId, Sequence,
-    ShadowId, StreamId, Timestamp, WriterId,
+    CallerId, ClientId, Error, KeyRange, Offset, Resource, Result, SegmentId, Sequence, ShadowId, StreamId,
+    Timestamp, WriterId,
 };
 use anabranch_wire::calls::events::{
     Append, Counter, Mark, Outcome, PieceId, Sequenced, Source, Term, chained_shadow,
@@ -20,7 +20,7 @@ use anabranch_wire::voucher::Voucher;
 
 use super::run::{Extent, ObjectNumber, Run, RunId};
 use super::writers::{Displacement, MarkUpdate, Marks};
-use super::{DETOURS, Limits, Record, SegmentState, Shadow, State, Target};
+use super::{CheckedEvents, DETOURS, Limits, Record, SegmentState, Shadow, State, Target};
 
 /// So many take about as much memory as is allowed for a shadow.
 const EXTENTS_PER_WEIGHT: usize = 32;
@@ -39,17 +39,6 @@ impl AppendDecision {
         }
         self
     }
-}
-
-/// What is kept of an append's events once they have been checked.
-#[derive(Default)]
-pub struct CheckedEvents {
-    pub keys: Vec<KeyHash>,
-    latest: Option<Timestamp>,
-}
-
-fn as_loss_marker(events: &[u8]) -> Option<EventHeader> {
-    EventHeader::peek(events).filter(|header| events.len() == EventHeader::BYTES && header.is_loss_marker())
 }
 
 pub fn unchecked() -> Error {
@@ -87,77 +76,53 @@ impl State {
         }
     }
 
-    /// `saw` is given the key of each event that is to be stored.
+    /// Unsound events are an error only if they would have been stored.
     pub fn judge(
         &self,
         append: &Append,
-        events: &[u8],
+        events: Result<&CheckedEvents, &Error>,
         limits: &Limits,
-        mut saw: impl FnMut(KeyHash),
-    ) -> Result<AppendDecision> {
-        let mut latest = None;
-        let decision = self.judge_untimed(append, events, limits, |header| {
-            saw(header.key_hash);
-            latest = latest.max(Some(header.time));
-        })?;
-        Ok(decision.timed(as_loss_marker(events).map(|marker| marker.time).or(latest)))
-    }
-
-    fn judge_untimed(
-        &self,
-        append: &Append,
-        events: &[u8],
-        limits: &Limits,
-        saw: impl FnMut(&EventHeader),
     ) -> Result<AppendDecision> {
         let (id, (_, keys)) = (append.segment, self.destination(append)?);
+        let latest = events.ok().and_then(|it| it.latest);
+        let count_events = || events.map_err(Error::clone)?.count_within(keys);
         let verdict = match append.source {
-            Source::Pulled { piece, from, to } => {
-                let verdict = self.judge_pulled(piece, from, to);
-                if as_loss_marker(events).is_some() {
-                    return Ok(verdict);
-                }
-                verdict
-            }
+            Source::Pulled { piece, from, to } => self.judge_pulled(piece, from, to),
             Source::Unchecked => return Err(unchecked()),
             _ if append.bytes == 0 => return Err(Error::Invalid("an append must not be empty".into())),
             Source::Writer(sequenced) => {
-                let count_events = || check_events(events, keys, saw);
-                return self.judge_writer(id, append.caller, &sequenced, limits, count_events);
+                return Ok(self
+                    .judge_writer(id, append.caller, &sequenced, limits, count_events)?
+                    .timed(latest));
             }
             Source::Chained(chained) => self.judge_chained(id, append.caller.client, chained)?,
             Source::Shadow { .. } | Source::Detour { .. } => self.judge_shadow(append),
         };
         if verdict.record.is_some() {
             self.require_room_for_shadow(append, limits)?;
-            check_events(events, keys, saw)?;
+            count_events()?;
         }
-        Ok(verdict)
+        Ok(verdict.timed(latest))
     }
 
     /// Refuses to begin a shadow beyond the limit, or to make one count for more. Waiting would not help transactions
     /// that each hold a part of the room.
     pub fn require_room_for_shadow(&self, append: &Append, limits: &Limits) -> Result<()> {
         let Some(shadow) = shadow_of(append) else { return Ok(()) };
-        let found = self.shadows.get(&shadow.into());
-        if found.is_some_and(|shadow| weight_once_longer(self.runs.get(shadow.run)) <= shadow.weight) {
-            return Ok(());
-        }
         let client = append.caller.client;
-        self.shadows_held.require_room(client, limits.of(client, Resource::Shadows))
+        self.shadows_held.require_room(client, limits.of(client, Resource::Shadows)).or_else(|error| {
+            let found = self.shadows.get(&shadow.into());
+            let fits = found.is_some_and(|it| weight_once_longer(self.runs.get(it.run)) <= it.weight);
+            fits.then_some(()).ok_or(error)
+        })
     }
 
-    /// The keys of an append's events, unless it has none, or any that could not be stored.
-    pub fn keys(&self, append: &Append, events: &[u8]) -> Option<CheckedEvents> {
-        let mut checked = CheckedEvents::default();
-        let note = |header: &EventHeader| {
-            checked.keys.push(header.key_hash);
-            checked.latest = checked.latest.max(Some(header.time));
-        };
-        (check_events(events, self.destination(append).ok()?.1, note).ok()? > 0).then_some(checked)
+    /// Whether an append has events, and all could be stored where it says.
+    pub fn is_storable(&self, append: &Append, events: &CheckedEvents) -> bool {
+        self.destination(append).and_then(|(_, keys)| events.count_within(keys)).is_ok_and(|count| count > 0)
     }
 
-    /// For an append whose [`State::keys`] were sound, and which lies `at` this place in an object that has been
+    /// For an append that [was storable](State::is_storable), and which lies `at` this place in an object that has been
     /// recorded. `None` means that it must take the log, where its earlier events still are, or be answered from there.
     pub fn judge_bypassing(
         &self,
@@ -338,22 +303,4 @@ fn shadow_outcome(mark: Offset, sealed: bool) -> Outcome {
 /// How many shadows this one counts as, after one more append. Its index stays in memory until it is merged.
 fn weight_once_longer(run: &Run) -> u64 {
     (run.tiered.len() + run.logged.len() + 1).div_ceil(EXTENTS_PER_WEIGHT) as u64
-}
-
-/// A bad event would be met by every reader, and could hide those behind it, so none is let in. Gives their number.
-fn check_events(mut events: &[u8], range: KeyRange, mut saw: impl FnMut(&EventHeader)) -> Result<u64> {
-    let mut count = 0;
-    while !events.is_empty() {
-        let header = EventHeader::verify(events)?;
-        // Everything after this goes by the hash alone, so a false one would give a key to two workers.
-        if KeyHash::of(header.key(events)) != header.key_hash {
-            return Err(Error::Invalid("an event's header does not have the hash of its key".into()));
-        }
-        if !range.contains(header.key_hash) {
-            return Err(Error::Invalid(format!("an event's key is outside its segment's range, {range}")));
-        }
-        saw(&header);
-        (events, count) = (&events[header.event_bytes()..], count + 1);
-    }
-    Ok(count)
 }

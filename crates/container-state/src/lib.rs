@@ -7,6 +7,7 @@ mod append;
 mod archive;
 pub mod backup;
 mod chains;
+mod checked_events;
 mod feeds;
 mod forgotten;
 mod holdings;
@@ -50,11 +51,12 @@ use anabranch_wire::calls::events::{PieceId, WriterChange};
 use anabranch_wire::calls::orders::{OpenTransactions, Order};
 use serde::{Deserialize, Serialize};
 
+pub use self::append::AppendDecision;
 pub use self::append::unchecked;
-pub use self::append::{AppendDecision, CheckedEvents};
 pub use self::archive::{
     Archived, Holder, Page, PageRef, SMALLEST_PAGE, due_for_paging, locate_in, page_of, replace_with,
 };
+pub use self::checked_events::CheckedEvents;
 pub use self::holdings::{Holdings, Limits};
 pub use self::makers::{Acceptance, Maker, MakerNumber, Makers, NewMaker, Provenance, Series};
 use self::merges::{Pull, Step};

@@ -43,11 +43,12 @@ use anabranch_registry::records::Salvage;
 use anabranch_storage::{CheckBudget, LongTerm};
 use anabranch_storage_guard::checks::StorageChecks;
 use anabranch_storage_guard::claim::Claim;
-use anabranch_wire::calls::events::{Append, Source};
+use anabranch_wire::calls::events::{Append, Source, Write};
 use anabranch_wire::calls::orders::{ContainerReport, Continuity, ObjectCheck, OrdersApplied, Phase};
 use anabranch_wire::voucher::VoucherKey;
 use futures::future::OptionFuture;
 use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
 use tokio::sync::{Notify, Semaphore, SetOnce, oneshot, watch};
 
 pub use self::append::pending::{Answer, Pending, Slot};
@@ -121,6 +122,8 @@ pub struct Container {
     obeyed: Mutex<Option<OrdersApplied>>,
     /// Held by the call whose orders are being accepted.
     order_turn: Arc<tokio::sync::Mutex<()>>,
+    /// Held while an object's appends are being recorded. It may look unused until the last of them has been.
+    recording: tokio::sync::Mutex<()>,
     report_due: Arc<Notify>,
     progress: watch::Receiver<Progress>,
     cache: Mutex<Cache>,
@@ -194,6 +197,7 @@ impl Container {
             is_read_only,
             obeyed: Mutex::new(Some(obeyed)),
             order_turn: Arc::default(),
+            recording: Default::default(),
             progress,
             fetches,
             makers: OwnMakers::begin(
@@ -288,7 +292,7 @@ impl Container {
                 self.receive_batcher.note_write(self.core_after_inbox().write());
                 continue;
             }
-            if self.inbox.note_wait(self.env.thread(), write_at.is_some()) {
+            if self.inbox.note_wait(write_at.is_some()) {
                 tokio::task::yield_now().await;
                 continue;
             }
@@ -319,7 +323,7 @@ impl Container {
 
     /// The core, unless its answers might be stale or never come.
     fn serving(&self) -> Result<MutexGuard<'_, Core>> {
-        Some(self.core_after_inbox()).filter(|core| core.is_serving()).ok_or(Error::NotOwner(self.id))
+        Some(self.core.lock()).filter(|core| core.is_serving()).ok_or(Error::NotOwner(self.id))
     }
 
     /// A halted container's state is empty, and its tasks run on for a moment. So whoever tells others of what it has
@@ -337,19 +341,39 @@ impl Container {
         self.core.lock().bytes_allowed_in(THROTTLED_PULL_TIME)
     }
 
-    pub fn submit(&self, pending: Pending, max_defer: Duration) {
-        // What is pulled belongs to a commit that was decided before.
-        if self.is_read_only && !matches!(pending.append.source, Source::Pulled { .. }) {
-            return pending.slot.fail(Salvage::refusal());
+    /// All that can be done for an append without the lock is done first, and the lock is then taken for many at once.
+    pub fn submit(&self, appends: impl IntoIterator<Item = Pending>, max_defer: Duration) {
+        let mut step = SmallVec::<[Pending; 1]>::new();
+        for mut pending in appends {
+            // What is pulled belongs to a commit that was decided before.
+            if self.is_read_only && !matches!(pending.append.source, Source::Pulled { .. }) {
+                pending.slot.fail(Salvage::refusal());
+                continue;
+            }
+            pending.check();
+            if max_defer > Write::LOG_ONLY && matches!(pending.append.source, Source::Shadow { .. }) {
+                pending.detach();
+            }
+            let is_small_write = matches!(pending.append.source, Source::Writer(_))
+                && max_defer.is_zero()
+                && (pending.events.len() as u64) < SMALL_BYTES;
+            match if is_small_write && step.is_empty() { self.inbox.post(pending) } else { Err(pending) } {
+                Ok(must_wake) => self.tell(must_wake.then_some(News::Work)),
+                Err(pending) => step.push(pending),
+            }
+            if step.len() >= self.settings.pieces_per_step {
+                self.submit_now(std::mem::take(&mut step), max_defer);
+            }
         }
-        let is_small_write = matches!(pending.append.source, Source::Writer(_))
-            && max_defer.is_zero()
-            && (pending.events.len() as u64) < SMALL_BYTES;
-        let posted = if is_small_write { self.inbox.post(pending, self.env.thread()) } else { Err(pending) };
-        match posted {
-            Ok(must_wake) => self.tell(must_wake.then_some(News::Work)),
-            Err(pending) => self.tell(self.core_after_inbox().submit(pending, max_defer)),
+        if !step.is_empty() {
+            self.submit_now(step, max_defer);
         }
+    }
+
+    fn submit_now(&self, appends: SmallVec<[Pending; 1]>, max_defer: Duration) {
+        let could_overtake = appends.iter().any(|it| it.append.source.is_direct());
+        let mut core = if could_overtake { self.core_after_inbox() } else { self.core.lock() };
+        appends.into_iter().for_each(|pending| self.tell(core.submit(pending, max_defer)));
     }
 
     /// The core, once it has every append that has been submitted.
@@ -386,13 +410,15 @@ impl Container {
         self.core.lock().has_backpressure_for(append)
     }
 
-    /// Runs `act` now, and gives its result once all that it saw and did is durable under this owner.
+    /// Runs `act` now, after every append that has been submitted, and gives its result once all that it saw and did is durable under this owner.
     fn durably<T, Act: FnOnce(&mut Core) -> Result<T>>(
         &self,
         space_class: SpaceClass,
         act: Act,
     ) -> impl Future<Output = Result<T>> + use<T, Act> {
-        let begun = self.serving().and_then(|mut core| Ok((act(&mut core)?, core.barrier(space_class))));
+        let core =
+            Some(self.core_after_inbox()).filter(|core| core.is_serving()).ok_or(Error::NotOwner(self.id));
+        let begun = core.and_then(|mut core| Ok((act(&mut core)?, core.barrier(space_class))));
         self.after_barrier(begun)
     }
 

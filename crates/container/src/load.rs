@@ -1,5 +1,6 @@
 //! What a segment is taking, for the controller to scale and place by.
 
+use anabranch_container_state::CheckedEvents;
 use anabranch_model::{KeyHash, Offset, SegmentId};
 use anabranch_wire::calls::orders::{Appended, SegmentReport};
 
@@ -19,6 +20,11 @@ pub(super) struct Load {
 }
 
 impl Load {
+    pub fn note(&mut self, events: &CheckedEvents, bytes: u32) {
+        events.keys.iter().for_each(|key| self.note_event(*key));
+        self.bytes += u64::from(bytes);
+    }
+
     pub fn note_event(&mut self, key: KeyHash) {
         self.events += 1;
         self.elected_events += u32::from(self.elected == Some(key));
@@ -31,10 +37,6 @@ impl Load {
             self.hottest_key_share = self.elected_events as f32 / SAMPLE_EVENTS as f32;
             (self.elected, self.elected_events, self.lead) = (self.leader, 0, 0);
         }
-    }
-
-    pub fn note_bytes(&mut self, bytes: u32) {
-        self.bytes += u64::from(bytes);
     }
 
     pub fn add_to(sum: Appended, load: &Self) -> Appended {

@@ -21,7 +21,7 @@ pub struct Settings {
     pub rpc_timeout: Duration,
     /// How long a container works at one batch of the controller's orders. It is sent the rest again.
     pub time_slice: Duration,
-    /// How many pieces a container merges before it lets other work in. The default takes up to a millisecond.
+    /// How many pieces a container merges, or appends it takes or records, before it lets other work in. The default takes up to a millisecond.
     pub pieces_per_step: usize,
     /// A busy container writes to its log this often, or more often for a stage with short commits. A quiet one writes at once.
     pub gather: Duration,
@@ -134,7 +134,7 @@ impl Settings {
         (self.memory_bytes / 8).max(64 << 20)
     }
 
-    /// For the tickets of one master key. Each has a replay window here, which takes about 100 bytes.
+    /// For the tickets of one master key. Each has a replay window here, which takes about 200 bytes with its key.
     pub fn max_tickets(&self) -> u64 {
         (self.memory_bytes / 2048).max(4096)
     }

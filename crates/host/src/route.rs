@@ -1,5 +1,6 @@
 //! Decides where a request is served: by this host, or by another. A request is relayed once at most.
 
+use std::iter::{from_fn, once};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,20 +39,28 @@ impl Router {
         }
     }
 
-    /// Hands an append to its container, here or elsewhere.
-    pub fn append(&self, pending: Pending, relaying: Relaying, max_defer: Duration) {
-        match self.containers.container(pending.append.container) {
-            Ok(container) if relaying == Relaying::AtOnce && container.would_queue(&pending.append) => {
-                pending.slot.fail(not_keeping_up(container.id))
-            }
-            Ok(container) => container.submit(pending, max_defer),
-            Err(error) => match self.containers.await_takeover(pending) {
-                Some(pending) if matches!(relaying, Relaying::Forbidden | Relaying::AtOnce) => {
-                    pending.slot.fail(self.node.routes().unless_disproved(error))
+    /// Hands appends to their containers, here or elsewhere.
+    pub fn append(&self, appends: impl Iterator<Item = Pending>, relaying: Relaying, max_defer: Duration) {
+        let mut appends = appends.peekable();
+        while let Some(pending) = appends.next() {
+            match self.containers.container(pending.append.container) {
+                Ok(container) if relaying == Relaying::AtOnce => match container.would_queue(&pending.append)
+                {
+                    true => pending.slot.fail(not_keeping_up(container.id)),
+                    false => container.submit([pending], max_defer),
+                },
+                Ok(container) => {
+                    let company = from_fn(|| appends.next_if(|it| it.append.container == container.id));
+                    container.submit(once(pending).chain(company), max_defer)
                 }
-                Some(pending) => self.relay.append(pending, relaying),
-                None => {}
-            },
+                Err(error) => match self.containers.await_takeover(pending) {
+                    Some(pending) if matches!(relaying, Relaying::Forbidden | Relaying::AtOnce) => {
+                        pending.slot.fail(self.node.routes().unless_disproved(error))
+                    }
+                    Some(pending) => self.relay.append(pending, relaying),
+                    None => {}
+                },
+            }
         }
     }
 }

@@ -79,26 +79,40 @@ pub trait Platform: Send + Sync + 'static {
     fn open_datagram_socket(&self, purpose: DatagramRole<'_>) -> io::Result<Box<dyn DatagramSocket>>;
 }
 
+/// It is one pointer, since busy paths clone it, and every count that threads share is dear.
 #[derive(Clone)]
-pub struct Env {
+pub struct Env(Arc<Parts>);
+
+#[derive(Clone)]
+struct Parts {
     platform: Arc<dyn Platform>,
     metrics: Arc<Metrics>,
     tls_layer: Option<Arc<dyn TlsLayer>>,
-    pub(crate) handshakes: Arc<Handshakes>,
+    handshakes: Arc<Handshakes>,
     level: Arc<ClusterLevel>,
     shard: Option<Arc<dyn Shard>>,
 }
 
 impl Env {
     pub fn new(platform: impl Platform) -> Self {
-        Self {
+        Self(Arc::new(Parts {
             platform: Arc::new(platform),
             metrics: Arc::default(),
             tls_layer: None,
             handshakes: Arc::default(),
             level: Arc::new(ClusterLevel::new(Build::THIS)),
             shard: None,
-        }
+        }))
+    }
+
+    fn with(&self, change: impl FnOnce(&mut Parts)) -> Self {
+        let mut parts = Parts::clone(&self.0);
+        change(&mut parts);
+        Self(Arc::new(parts))
+    }
+
+    pub(crate) fn handshakes(&self) -> &Arc<Handshakes> {
+        &self.0.handshakes
     }
 
     /// The same machine, with every socket that it connects or admits behind `tls_layer`, if there is one.
@@ -106,92 +120,92 @@ impl Env {
     pub fn with_tls(&self, tls_layer: Option<impl TlsLayer>) -> Self {
         tls_layer.map_or_else(
             || self.clone(),
-            |tls_layer| Self { tls_layer: Some(Arc::new(tls_layer)), ..self.clone() },
+            |tls_layer| self.with(|it| it.tls_layer = Some(Arc::new(tls_layer))),
         )
     }
 
     /// The same machine, whose tasks are a new [`Shard`]. Those of the first `Env` stay on the main thread.
     #[must_use]
     pub fn shard(&self, priority: Priority) -> Self {
-        Self { shard: self.platform.new_shard(priority), ..self.clone() }
+        self.with(|it| it.shard = self.0.platform.new_shard(priority))
     }
 
     /// Another shard of the same priority, if this is one.
     #[must_use]
     pub fn sibling(&self) -> Self {
-        self.shard.as_ref().map_or_else(|| self.clone(), |shard| self.shard(shard.priority()))
+        self.0.shard.as_ref().map_or_else(|| self.clone(), |shard| self.shard(shard.priority()))
     }
 
     pub(crate) fn threads(&self) -> usize {
-        self.platform.threads()
+        self.0.platform.threads()
     }
 
     /// Which of the threads for shards is calling. It is under [`MOST_THREADS`](crate::MOST_THREADS), and 0 for any other.
     pub fn thread(&self) -> usize {
-        self.platform.thread()
+        self.0.platform.thread()
     }
 
     /// The same, but what it counts is among the other's metrics.
     #[must_use]
     pub fn reporting_with(&self, other: &Self) -> Self {
-        Self { metrics: other.metrics.clone(), ..self.clone() }
+        self.with(|it| it.metrics = other.0.metrics.clone())
     }
 
     /// The same machine, as if it had just started another build. It is for tests of upgrades.
     #[must_use]
     pub fn as_build(&self, build: Build) -> Self {
-        Self { level: Arc::new(ClusterLevel::new(build)), ..self.clone() }
+        self.with(|it| it.level = Arc::new(ClusterLevel::new(build)))
     }
 
     /// The same machine without TLS, on a new network that lies wholly within this process.
     #[must_use]
     pub fn isolated(&self) -> Self {
-        Self::new(Isolated::new(self.platform.clone()))
+        Self::new(Isolated::new(self.0.platform.clone()))
     }
 
     pub fn level(&self) -> &Arc<ClusterLevel> {
-        &self.level
+        &self.0.level
     }
 
     pub fn tls_layer(&self) -> Option<&dyn TlsLayer> {
-        self.tls_layer.as_deref()
+        self.0.tls_layer.as_deref()
     }
 
     pub fn is_secure(&self) -> bool {
-        self.tls_layer.is_some()
+        self.0.tls_layer.is_some()
     }
 
     /// Never goes back.
     pub fn now(&self) -> Instant {
-        self.platform.now()
+        self.0.platform.now()
     }
 
     /// May jump either way.
     pub fn wall_clock(&self) -> Timestamp {
-        self.platform.wall_clock()
+        self.0.platform.wall_clock()
     }
 
     /// What the calling thread has used, or the whole process if that has several threads for its shards.
     /// Work takes none in the simulator.
     pub fn cpu_time(&self) -> Duration {
-        self.platform.cpu_time()
+        self.0.platform.cpu_time()
     }
 
     /// How long the calling thread has now gone without rest, or all that bulk work could use if that is longer. It is zero
     /// unless the runtime [says](crate::nap::when_busy).
     pub fn awake_for(&self) -> Duration {
-        self.platform.awake_for()
+        self.0.platform.awake_for()
     }
 
     /// Says that the node is serving work to which half a millisecond matters. For a while, its threads then let
     /// nothing pile up to save wake-ups.
     pub fn forgo_naps(&self) {
-        self.platform.forgo_naps();
+        self.0.platform.forgo_naps();
     }
 
     /// How many sockets and files the process may have open.
     pub fn descriptor_limit(&self) -> Option<u64> {
-        self.platform.descriptor_limit()
+        self.0.platform.descriptor_limit()
     }
 
     pub fn sleep(&self, span: Duration) -> BoxFuture<'static, ()> {
@@ -199,7 +213,7 @@ impl Env {
     }
 
     pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
-        self.platform.sleep_until(deadline)
+        self.0.platform.sleep_until(deadline)
     }
 
     /// For periodic work. It may end up to 100 ms early or late, so as to share a wake-up with the process's other such
@@ -210,17 +224,17 @@ impl Env {
 
     /// When [`Env::sleep_roughly`] would end.
     pub fn rough_deadline(&self, span: Duration) -> Instant {
-        self.platform.rough_deadline(span.min(LONGEST_SLEEP))
+        self.0.platform.rough_deadline(span.min(LONGEST_SLEEP))
     }
 
     /// For bulk work. It may end a quarter late, but at most 10 ms, so as to follow other work and cost no wake-up.
     pub fn sleep_lazily(&self, span: Duration) -> BoxFuture<'static, ()> {
-        self.platform.sleep_lazily_until(self.now() + span.min(LONGEST_SLEEP))
+        self.0.platform.sleep_lazily_until(self.now() + span.min(LONGEST_SLEEP))
     }
 
     /// For nodes that must act together. It shares no wake-up with other timers, and may cost one even if dropped.
     pub fn sleep_exactly_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
-        self.platform.sleep_exactly_until(deadline)
+        self.0.platform.sleep_exactly_until(deadline)
     }
 
     /// Gives `work` up, with `None`, if it takes longer than `limit`.
@@ -237,7 +251,7 @@ impl Env {
     }
 
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
-        self.spawn_in(self.shard.clone(), work)
+        self.spawn_in(self.0.shard.clone(), work)
     }
 
     /// As [`Env::spawn`], but in the calling task's shard.
@@ -253,7 +267,7 @@ impl Env {
         let (task, run) = Task::wrap(work);
         match shard {
             Some(shard) => shard.spawn(run),
-            None => self.platform.spawn(run),
+            None => self.0.platform.spawn(run),
         }
         task
     }
@@ -261,7 +275,7 @@ impl Env {
     /// As [`Env::spawn`], for one of the few small tasks that must not wait behind a busy node's backlog.
     pub fn spawn_ahead<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
         let (task, run) = Task::wrap(work);
-        self.platform.spawn_ahead(run);
+        self.0.platform.spawn_ahead(run);
         task
     }
 
@@ -269,13 +283,13 @@ impl Env {
     /// under way. The simulator does it on the spot.
     pub async fn offload<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (task, run) = Task::wrap(async move { work() });
-        self.platform.offload(Box::new(move || _ = futures::FutureExt::now_or_never(run)));
+        self.0.platform.offload(Box::new(move || _ = futures::FutureExt::now_or_never(run)));
         task.await
     }
 
     /// Good for identities and jitter, but not for secrets.
     pub fn random(&self) -> u64 {
-        self.platform.random()
+        self.0.platform.random()
     }
 
     /// Anything from 0 to 1, evenly.
@@ -285,29 +299,29 @@ impl Env {
 
     /// Cannot be guessed, except in the simulator.
     pub fn secret(&self) -> u64 {
-        self.platform.secret()
+        self.0.platform.secret()
     }
 
     /// Counts an uncommon event, such as `"ledger_rolled"`. The simulator uses these to see which paths it reached,
     /// and each is a metric.
     pub fn count(&self, event: &'static str) {
-        self.metrics.count(event);
-        self.platform.count(event);
+        self.0.metrics.count(event);
+        self.0.platform.count(event);
     }
 
     /// Runs `work`, and returns the message of its panic, if it has one. The caller must then throw away all that
     /// `work` could change. In the simulator the panic ends the run, unless the scenario expects it.
     pub fn confine<T>(&self, work: impl FnOnce() -> T) -> Result<T, String> {
-        confine(work).inspect_err(|message| assert!(self.platform.confines_panics(), "{message}"))
+        confine(work).inspect_err(|message| assert!(self.0.platform.confines_panics(), "{message}"))
     }
 
     pub fn metrics(&self) -> &Arc<Metrics> {
-        &self.metrics
+        &self.0.metrics
     }
 
     pub async fn connect(&self, address: &Address) -> io::Result<Socket> {
-        let socket = self.platform.connect(address).await?;
-        match &self.tls_layer {
+        let socket = self.0.platform.connect(address).await?;
+        match &self.0.tls_layer {
             Some(tls_layer) => tls_layer.connect(socket, address).await,
             None => Ok(socket),
         }
@@ -315,8 +329,8 @@ impl Env {
 
     /// See [`TlsLayer::connect_to_other_program`].
     pub async fn connect_to_other_program(&self, address: &Address) -> io::Result<Socket> {
-        let socket = self.platform.connect(address).await?;
-        match &self.tls_layer {
+        let socket = self.0.platform.connect(address).await?;
+        match &self.0.tls_layer {
             Some(tls_layer) => tls_layer.connect_to_other_program(socket, address).await,
             None => Ok(socket),
         }
@@ -324,7 +338,7 @@ impl Env {
 
     /// Finds out who is calling on an accepted socket. It takes as long as the caller likes.
     pub async fn admit(&self, socket: Socket) -> io::Result<(Socket, Caller)> {
-        match &self.tls_layer {
+        match &self.0.tls_layer {
             Some(tls_layer) => {
                 let (damper, peer) = (socket.damper.clone(), socket.peer);
                 let (socket, caller) = self.pace_handshake(peer, tls_layer.accept(socket)).await?;
@@ -335,20 +349,20 @@ impl Env {
     }
 
     pub async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
-        self.platform.listen(address).await
+        self.0.platform.listen(address).await
     }
 
     pub async fn resolve(&self, address: &Address) -> io::Result<SocketAddr> {
-        self.platform.resolve(address).await
+        self.0.platform.resolve(address).await
     }
 
     /// What [`Env::resolve`] has given anyone in this process from `since` on, or would give at once.
     pub fn resolved_since(&self, address: &Address, since: Instant) -> Option<SocketAddr> {
-        self.platform.resolved_since(address, since)
+        self.0.platform.resolved_since(address, since)
     }
 
     /// No TLS layer covers it, so in a secure cluster whoever opens one must encrypt what it sends.
     pub fn open_datagram_socket(&self, purpose: DatagramRole<'_>) -> io::Result<Box<dyn DatagramSocket>> {
-        self.platform.open_datagram_socket(purpose)
+        self.0.platform.open_datagram_socket(purpose)
     }
 }

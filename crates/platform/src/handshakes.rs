@@ -50,12 +50,12 @@ struct Queue {
 impl Env {
     /// Runs the handshake of a connection that has been accepted from `peer`, within the node's bound on all of them.
     pub async fn pace_handshake<T>(&self, peer: Option<IpAddr>, handshake: impl Future<Output = T>) -> T {
-        let (mut handshake, arrival) = (pin!(handshake), self.handshakes.0.lock().arrive());
+        let (mut handshake, arrival) = (pin!(handshake), self.handshakes().0.lock().arrive());
         loop {
             let turn = self.await_turn(peer.map(network_of), arrival).await;
             let began = self.now();
             let step = futures::poll!(&mut handshake);
-            self.handshakes.0.lock().charge(began, self.now(), (self.threads() / 2).clamp(1, MOST_THREADS));
+            self.handshakes().0.lock().charge(began, self.now(), (self.threads() / 2).clamp(1, MOST_THREADS));
             drop(turn);
             match step {
                 Poll::Ready(outcome) => return outcome,
@@ -67,7 +67,7 @@ impl Env {
     /// `None` if there was no need to wait.
     async fn await_turn(&self, source: Source, arrival: u64) -> Option<Turn> {
         let turn = {
-            let mut queue = self.handshakes.0.lock();
+            let mut queue = self.handshakes().0.lock();
             if !queue.is_dispatching && queue.earned_at.is_none_or(|at| at <= self.now() + BURST) {
                 return None;
             }
@@ -84,12 +84,12 @@ impl Env {
 
     async fn dispatch_handshakes(self) {
         loop {
-            let earned_at = self.handshakes.0.lock().earned_at;
+            let earned_at = self.handshakes().0.lock().earned_at;
             if let Some(earned_at) = earned_at.filter(|at| *at > self.now() + BURST / 2) {
                 self.sleep_until(earned_at - BURST / 2).await;
             }
             let (turn, mut batch) = mpsc::channel(1);
-            if !self.handshakes.0.lock().start_batch(turn) {
+            if !self.handshakes().0.lock().start_batch(turn) {
                 return;
             }
             batch.recv().await;

@@ -95,7 +95,8 @@ impl Bench {
             source,
             caller: self.caller,
         };
-        let verdict = self.state.judge(&append, events, &self.limits(), |_| ())?;
+        let verdict =
+            self.state.judge(&append, crate::CheckedEvents::of(&append, events).as_ref(), &self.limits())?;
         if let Some(record) = &verdict.record {
             self.apply(record, events);
         }

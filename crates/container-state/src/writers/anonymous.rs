@@ -15,11 +15,9 @@ use anabranch_model::{CallerId, ClientId, SegmentId, Sequence, StreamId, Timesta
 use anabranch_wire::calls::events::Sequenced;
 use serde::{Deserialize, Serialize};
 
-use super::by_stream::ByStream;
+use super::hashed::{Hashed, Key};
 use super::{MarkUpdate, WriterMarks};
 use crate::holdings::{Holdings, Limit};
-
-type Key = (StreamId, [u8; 16]);
 
 /// No clock shows a later time than this. Beyond it, stamps without a token go forward by `MAX_STEP` at a time.
 const LAST_TRUE_STAMP: Timestamp = Timestamp(u64::MAX / 2);
@@ -35,7 +33,7 @@ pub struct AnonymousWriters {
 
 #[derive(Default, Serialize, Deserialize)]
 struct TokenWriters {
-    writers: ByStream<[u8; 16], Writer>,
+    writers: Hashed<Writer>,
     weight: u64,
     /// The newest stamp of any writer that has been dropped.
     forgotten: Option<Timestamp>,
@@ -144,13 +142,14 @@ impl AnonymousWriters {
     pub(crate) fn expire(&mut self, Expiry { caller, through }: Expiry) {
         let token = self.tokens.get_mut(&caller).expect("an expiry is for a token that has writers");
         let before = token.weight;
-        token.writers.remove_if(
-            |writer| writer.newest_stamp <= through,
-            |_, writer| {
+        token.writers.retain(|writer| {
+            let goes = writer.newest_stamp <= through;
+            if goes {
                 token.weight -= writer.marks.weight();
                 token.forgotten = token.forgotten.max(Some(writer.newest_stamp));
-            },
-        );
+            }
+            !goes
+        });
         self.held.change(caller.client, before, token.weight);
     }
 
@@ -166,8 +165,7 @@ impl AnonymousWriters {
     /// No append to a deleted stream is stored, so `forgotten` need not move.
     pub(super) fn drop_stream(&mut self, stream: StreamId) {
         for (caller, token) in &mut self.tokens {
-            let weight: u64 =
-                token.writers.remove_stream(stream).map(|(_, writer)| writer.marks.weight()).sum();
+            let weight: u64 = token.writers.remove_stream(stream).map(|writer| writer.marks.weight()).sum();
             token.weight -= weight;
             self.held.change(caller.client, weight, 0);
         }

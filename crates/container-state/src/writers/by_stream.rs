@@ -1,10 +1,9 @@
-//! Writers, in the order of their streams, so that a stream's can be dropped without looking at any other's.
+//! Named writers, in the order of their streams, so that a stream's can be dropped without looking at any other's.
 //!
 //! Clients choose the ids. In a hash table they could choose ones that collide, and every takeover would then take
 //! quadratic time. No choice makes a tree slow.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 
 use anabranch_model::StreamId;
 use serde::{Deserialize, Serialize};
@@ -20,10 +19,6 @@ impl<Id: Ord, Writer> Default for ByStream<Id, Writer> {
 }
 
 impl<Id: Ord + Default, Writer> ByStream<Id, Writer> {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (&(StreamId, Id), &Writer)> {
         self.0.iter()
     }
@@ -38,10 +33,6 @@ impl<Id: Ord + Default, Writer> ByStream<Id, Writer> {
 
     pub fn get_mut(&mut self, key: &(StreamId, Id)) -> Option<&mut Writer> {
         self.0.get_mut(key)
-    }
-
-    pub fn entry(&mut self, key: (StreamId, Id)) -> Entry<'_, (StreamId, Id), Writer> {
-        self.0.entry(key)
     }
 
     pub fn insert(&mut self, key: (StreamId, Id), writer: Writer) -> Option<Writer> {

@@ -8,6 +8,7 @@
 mod anonymous;
 mod by_stream;
 mod counters;
+mod hashed;
 mod named;
 mod old_numbers;
 mod page_index;

@@ -11,7 +11,6 @@ use anabranch_container_state::State;
 use anabranch_model::{ClientId, ContainerId, Error, Participant, StreamId, TxnId};
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{Append, Source};
-use bytes::Bytes;
 
 use super::fair_queue::FairQueue;
 use crate::Pending;
@@ -182,7 +181,7 @@ impl Admission {
         }
         // The rest of its request may be turned away, and it would then keep all of that buffer for itself.
         if self.held_bytes > self.limit_bytes / 2 {
-            pending.events = Bytes::copy_from_slice(&pending.events);
+            pending.detach();
         }
         let bytes = self.weighed(lane, pending.events.len() as u64);
         let lanes = self.groups.entry(lane.group).or_default();
@@ -277,7 +276,7 @@ mod tests {
             source,
             caller: Default::default(),
         };
-        Pending { append, events: vec![0; bytes as usize].into(), slot: Slot::unheard() }
+        Pending::new(append, vec![0; bytes as usize].into(), Slot::unheard())
     }
 
     #[test]

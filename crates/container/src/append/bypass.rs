@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use anabranch_container_state::{CheckedEvents, ObjectNumber};
+use anabranch_container_state::ObjectNumber;
 use anabranch_model::{Lsn, Participant, SegmentId, ShadowId, StreamId, TxnId, WriterId};
 use anabranch_wire::calls::events::PieceId;
 use bytes::Bytes;
@@ -38,8 +38,6 @@ pub enum Sender {
 
 pub struct Held {
     pub pending: Pending,
-    /// Of its events, which have been checked.
-    pub keys: CheckedEvents,
     /// When its upload must begin.
     pub ripe_at: Instant,
     /// When it must be on its way to the log, if it is not in an object by then.
@@ -56,16 +54,44 @@ pub struct Held {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Waiting {
     pub bytes: u64,
-    /// Some of it can wait no longer for company.
-    pub is_ripe: bool,
+    ripe_at: Option<Instant>,
     pub arrived: Option<Lsn>,
     /// Some of it cannot take the log, and so needs an object however small that is.
     pub needs_object: bool,
 }
 
+impl Waiting {
+    fn of(held: &Held) -> Self {
+        let (bytes, needs_object) = (held.pending.events.len() as u64, held.needs_object);
+        Self { bytes, ripe_at: Some(held.ripe_at), arrived: Some(held.arrived), needs_object }
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self {
+            bytes: self.bytes + other.bytes,
+            ripe_at: self.ripe_at.into_iter().chain(other.ripe_at).min(),
+            arrived: self.arrived.into_iter().chain(other.arrived).min(),
+            needs_object: self.needs_object || other.needs_object,
+        }
+    }
+
+    /// Whether some of it can wait no longer for company.
+    pub fn is_ripe(&self, now: Instant) -> bool {
+        self.ripe_at.is_some_and(|at| at <= now)
+    }
+}
+
+/// One party's appends. Those that have a place come first.
+#[derive(Default)]
+struct Appends {
+    all: VecDeque<Held>,
+    /// The sum of the others. Tiering asks for it at every look, and thousands of appends may be held.
+    waiting: Waiting,
+}
+
 #[derive(Default)]
 pub(crate) struct Bypass {
-    parties: BTreeMap<Party, VecDeque<Held>>,
+    parties: BTreeMap<Party, Appends>,
     held_bytes: u64,
     usual_upload_time: Duration,
     has_large_news: bool,
@@ -88,10 +114,8 @@ impl Bypass {
 
     /// The participants whose appends should be in an upload by now, and of which none is.
     pub fn passed_over(&self, now: Instant) -> Vec<Party> {
-        let is_passed_over = |(party, all): &(&Party, &VecDeque<Held>)| {
-            matches!(party.1, Sender::Participant(..))
-                && all[0].place.is_none()
-                && all.iter().any(|held| held.ripe_at <= now)
+        let is_passed_over = |(party, Appends { all, waiting }): &(&Party, &Appends)| {
+            matches!(party.1, Sender::Participant(..)) && waiting.is_ripe(now) && all[0].place.is_none()
         };
         self.parties.iter().filter(is_passed_over).map(|(party, _)| *party).collect()
     }
@@ -111,21 +135,19 @@ impl Bypass {
     }
 
     pub fn hold(&mut self, party: Party, mut held: Held) {
-        // It would otherwise keep all of its connection's read buffer, which may be thousands of times its size.
-        held.pending.events = Bytes::copy_from_slice(&held.pending.events);
+        held.pending.detach();
         self.held_bytes += held.pending.held_bytes();
         self.has_large_news |= held.needs_object;
-        self.parties.entry(party).or_default().push_back(held);
+        let appends = self.parties.entry(party).or_default();
+        appends.waiting = appends.waiting.and(Waiting::of(&held));
+        appends.all.push_back(held);
     }
 
-    pub fn waiting(&self, stream: StreamId, now: Instant) -> Waiting {
-        let of_stream = self.parties.range(parties_of(stream)).flat_map(|(_, all)| all);
-        of_stream.filter(|held| held.place.is_none()).fold(Waiting::default(), |sum, held| Waiting {
-            bytes: sum.bytes + held.pending.events.len() as u64,
-            is_ripe: sum.is_ripe || held.ripe_at <= now,
-            arrived: sum.arrived.into_iter().chain([held.arrived]).min(),
-            needs_object: sum.needs_object || held.needs_object,
-        })
+    pub fn waiting(&self, stream: StreamId) -> Waiting {
+        self.parties
+            .range(parties_of(stream))
+            .map(|(_, it)| it.waiting)
+            .fold(Waiting::default(), Waiting::and)
     }
 
     /// Gives a stream's waiting appends places in `object`, from `at` on, by segment, and gives their events.
@@ -136,15 +158,20 @@ impl Bypass {
         mut at: u32,
         limit_bytes: u64,
     ) -> Vec<Bytes> {
-        let of_stream = self.parties.range_mut(parties_of(stream));
         let mut taken: Vec<(SegmentId, &mut Held)> = Vec::new();
         let mut taken_bytes = 0;
-        for held in of_stream.flat_map(|(_, all)| all).filter(|held| held.place.is_none()) {
-            if taken_bytes >= limit_bytes {
-                break;
+        for (_, Appends { all, waiting }) in self.parties.range_mut(parties_of(stream)) {
+            if std::mem::take(waiting).arrived.is_none() {
+                continue;
             }
-            taken_bytes += held.pending.events.len() as u64;
-            taken.push((held.pending.append.segment, held));
+            for held in all.iter_mut().filter(|held| held.place.is_none()) {
+                if taken_bytes >= limit_bytes {
+                    *waiting = waiting.and(Waiting::of(held));
+                    continue;
+                }
+                taken_bytes += held.pending.events.len() as u64;
+                taken.push((held.pending.append.segment, held));
+            }
         }
         taken.sort_by_key(|(segment, _)| *segment);
         let place = |(_, held): (_, &mut Held)| {
@@ -155,12 +182,13 @@ impl Bypass {
         taken.into_iter().map(place).collect()
     }
 
-    /// Takes out what is still held of an object that has become durable.
-    pub fn take_stored(&mut self, stream: StreamId, object: ObjectNumber) -> Vec<Held> {
+    /// Takes out up to `most` of what is still held of an object that has become durable.
+    pub fn take_stored(&mut self, stream: StreamId, object: ObjectNumber, most: usize) -> Vec<Held> {
         let mut stored = Vec::new();
         let is_in_it = |held: &mut Held| held.place.is_some_and(|(it, _)| it == object);
-        let emptied = self.parties.extract_if(parties_of(stream), |_, all| {
-            stored.extend(std::iter::from_fn(|| all.pop_front_if(is_in_it)));
+        let emptied = self.parties.extract_if(parties_of(stream), |_, Appends { all, .. }| {
+            let room = most - stored.len();
+            stored.extend(std::iter::from_fn(|| all.pop_front_if(is_in_it)).take(room));
             all.is_empty()
         });
         emptied.for_each(drop);
@@ -185,18 +213,22 @@ impl Bypass {
                 !exists(stream) || (all[0].due <= now && all[0].pending.events.len() as u64 <= room_bytes)
             }
         };
-        self.parties.iter().filter(|(party, all)| is_overdue(**party, all)).map(|(party, _)| *party).collect()
+        self.parties
+            .iter()
+            .filter(|(party, it)| is_overdue(**party, &it.all))
+            .map(|(party, _)| *party)
+            .collect()
     }
 
     pub fn release(&mut self, party: Party) -> impl Iterator<Item = Pending> + use<> {
-        let all = self.parties.remove(&party).unwrap_or_default();
+        let all = self.parties.remove(&party).unwrap_or_default().all;
         self.held_bytes -= all.iter().map(|held| held.pending.held_bytes()).sum::<u64>();
         all.into_iter().map(|held| held.pending)
     }
 
     pub fn drain(&mut self) -> impl Iterator<Item = Pending> + use<> {
         self.held_bytes = 0;
-        std::mem::take(&mut self.parties).into_values().flatten().map(|held| held.pending)
+        std::mem::take(&mut self.parties).into_values().flat_map(|it| it.all).map(|held| held.pending)
     }
 }
 

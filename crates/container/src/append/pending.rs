@@ -6,7 +6,8 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_model::{Error, Timestamp};
+use anabranch_container_state::CheckedEvents;
+use anabranch_model::{Error, Result, Timestamp};
 use anabranch_wire::calls::events::{Append, Outcome, Written};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -18,9 +19,32 @@ pub struct Pending {
     pub append: Append,
     pub events: Bytes,
     pub slot: Slot,
+    /// Only the container's own host checks the events.
+    checked: Option<Result<CheckedEvents>>,
+    /// `events` keeps no more memory than its own.
+    is_detached: bool,
 }
 
 impl Pending {
+    pub fn new(append: Append, events: Bytes, slot: Slot) -> Self {
+        Self { append, events, slot, checked: None, is_detached: false }
+    }
+
+    pub(crate) fn check(&mut self) {
+        self.checked = Some(CheckedEvents::of(&self.append, &self.events));
+    }
+
+    pub(crate) fn checked(&self) -> Result<&CheckedEvents, &Error> {
+        self.checked.as_ref().expect("an append is checked as it is submitted").as_ref()
+    }
+
+    /// For one that will wait. It would otherwise keep all of its connection's read buffer, which may be thousands of times its size.
+    pub(crate) fn detach(&mut self) {
+        if !std::mem::replace(&mut self.is_detached, true) {
+            self.events = Bytes::copy_from_slice(&self.events);
+        }
+    }
+
     pub fn held_bytes(&self) -> u64 {
         self.events.len() as u64 + PENDING_OVERHEAD_BYTES
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anabranch_container_state::object_set::ObjectId;
 use anabranch_container_state::{AppendDecision, DETOURS, Record, Tiered};
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, EventHeader, Lsn, StreamId};
@@ -54,14 +55,16 @@ impl Core {
             self.state().segment(pending.append.segment).is_ok_and(|segment| !segment.is_sealed());
         let is_allowed = self.state().require_room_for_shadow(&pending.append, &self.limits).is_ok();
         let may_wait = self.is_serving() && is_unsealed && is_allowed && has_time && has_room;
-        let Some(keys) = may_wait.then(|| self.state().keys(&pending.append, &pending.events)).flatten()
-        else {
+        if !(may_wait && self.is_storable(&pending)) {
             return Some(pending);
-        };
+        }
         let (ripe_at, due) = (now + wait.unwrap_or_default(), now + max_defer);
-        self.bypass
-            .hold(party, Held { pending, keys, ripe_at, due, arrived, needs_object: false, place: None });
+        self.bypass.hold(party, Held { pending, ripe_at, due, arrived, needs_object: false, place: None });
         None
+    }
+
+    fn is_storable(&self, pending: &Pending) -> bool {
+        pending.checked().is_ok_and(|events| self.state().is_storable(&pending.append, events))
     }
 
     /// Whether transactions' appends wait for their objects however late those are. An event must not cost more just when
@@ -101,14 +104,13 @@ impl Core {
         let may_wait = self.is_serving()
             && self.machine.log().salvage().is_none()
             && self.bypass.held_bytes() < self.settings.bypass_bytes();
-        let Some(keys) = may_wait.then(|| self.state().keys(&pending.append, &pending.events)).flatten()
-        else {
+        if !(may_wait && self.is_storable(&pending)) {
             return Some(pending);
-        };
+        }
         let now = self.env.now();
         self.bypass.hold(
             party,
-            Held { pending, keys, ripe_at: now, due: now, arrived: Lsn(0), needs_object: true, place: None },
+            Held { pending, ripe_at: now, due: now, arrived: Lsn(0), needs_object: true, place: None },
         );
         None
     }
@@ -128,9 +130,9 @@ impl Core {
         let may_wait = self.room_of_a_busy_log().is_some_and(|room_bytes| first_bytes > room_bytes)
             && !self.bypass.holds((stream, sender))
             && self.bypass.held_bytes() < self.settings.bypass_bytes() / 2;
-        let Some(keys) = may_wait.then(|| self.state().keys(append, events)).flatten() else {
+        if !(may_wait && self.is_storable(&pending)) {
             return Some(pending);
-        };
+        }
         if stream == DETOURS && !self.state().shelves().contains_key(&DETOURS) {
             self.propose(Record::ExpectDetours, SpaceClass::Data);
         }
@@ -138,7 +140,6 @@ impl Core {
         let (now, arrived) = (self.env.now(), self.durable());
         let held = Held {
             pending,
-            keys,
             ripe_at: now,
             due: now + LARGE_EVENT_PATIENCE,
             arrived,
@@ -206,15 +207,20 @@ impl Core {
         was_held
     }
 
-    /// Records an object that has become durable, and the held appends that are in it.
+    /// Records an object that has become durable.
     pub fn note_tiered(&mut self, tiered: Tiered) {
-        let stored = tiered.object.map(|(object, _)| self.bypass.take_stored(tiered.stream, object));
         let lsn = self.propose(Record::Tiered(tiered), SpaceClass::Reclaim);
         // The room must be freed by this entry alone, since the next may be waiting for it.
         self.expect_oldest_body(lsn.next(), lsn);
-        for Held { pending, keys, needs_object, place, .. } in stored.into_iter().flatten() {
-            let place = place.expect("it is in the object");
-            let verdict = self.state().judge_bypassing(&pending.append, &keys, place, &self.limits);
+    }
+
+    /// Records the next few of the held appends that are in such an object. Gives whether there may be more.
+    pub fn note_stored(&mut self, (stream, object): ObjectId) -> bool {
+        let stored = self.bypass.take_stored(stream, object, self.settings.pieces_per_step);
+        let has_more = stored.len() == self.settings.pieces_per_step;
+        for Held { pending, needs_object, place, .. } in stored {
+            let (events, place) = pending.checked().ok().zip(place).expect("it is in the object");
+            let verdict = self.state().judge_bypassing(&pending.append, events, place, &self.limits);
             let has_room = if needs_object || self.avoids_log() {
                 self.machine.allowance().is_some()
             } else {
@@ -227,12 +233,12 @@ impl Core {
             self.env.count("log_bypassed");
             self.record_bulk_stored(&pending.append);
             if let Some(load) = load_of(&mut self.loads, self.machine.state(), &pending.append) {
-                keys.keys.into_iter().for_each(|key| load.note_event(key));
-                load.note_bytes(pending.append.bytes);
+                load.note(events, pending.append.bytes);
             }
             let lsn = self.propose(record, SpaceClass::Data);
             self.answer_at(lsn, &pending.append, pending.slot, outcome);
         }
+        has_more
     }
 }
 

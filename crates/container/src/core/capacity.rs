@@ -1,6 +1,6 @@
 //! Whether an append whose turn it is may go into the log now.
 
-use anabranch_container_state::{Limits, State};
+use anabranch_container_state::{CheckedEvents, Limits, State};
 use anabranch_ledger::Replicated;
 use anabranch_wire::calls::events::Append;
 
@@ -34,7 +34,7 @@ impl Capacity<'_> {
 
     /// Provided that its events are sound.
     pub fn would_store(&self, append: &Append) -> bool {
-        let verdict = self.machine.state().judge(append, &[], self.limits, drop);
+        let verdict = self.machine.state().judge(append, Ok(&CheckedEvents::default()), self.limits);
         verdict.is_ok_and(|verdict| verdict.record.is_some())
     }
 }

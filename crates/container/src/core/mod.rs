@@ -362,11 +362,14 @@ impl Core {
             }
             return 0;
         }
-        let Pending { append, events, slot } = pending;
-        let state = self.machine.state();
-        let mut load = load_of(&mut self.loads, state, &append);
-        let saw = |key| load.iter_mut().for_each(|load| load.note_event(key));
-        let AppendDecision { record, outcome } = match state.judge(&append, &events, &self.limits, saw) {
+        let verdict = self.state().judge(&pending.append, pending.checked(), &self.limits);
+        if let (Ok(AppendDecision { record: Some(_), .. }), Ok(events)) = (&verdict, pending.checked())
+            && let Some(load) = load_of(&mut self.loads, self.machine.state(), &pending.append)
+        {
+            load.note(events, pending.append.bytes);
+        }
+        let Pending { append, events, slot, .. } = pending;
+        let AppendDecision { record, outcome } = match verdict {
             Ok(verdict) => verdict,
             // A refusal is for good, so it must not come from an owner that has been replaced unawares.
             Err(error) if error.is_refusal() => {
@@ -382,7 +385,6 @@ impl Core {
         };
         let stored_bytes = if record.is_some() { events.len() as u64 } else { 0 };
         let lsn = if let Some(record) = record {
-            load.into_iter().for_each(|load| load.note_bytes(append.bytes));
             self.throttle.spend(class, events.len());
             let before_bytes = flying_bytes(&self.machine);
             let lsn = self.machine.propose_or_halt(record, &events, SpaceClass::Data);

@@ -1,6 +1,7 @@
 //! A core on real log servers, stepped by hand.
 
 mod order_turns;
+mod recording;
 mod wake_ups;
 
 use std::sync::Arc;

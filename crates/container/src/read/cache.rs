@@ -15,6 +15,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 
+use super::Chunk;
 use crate::tuning::{FETCHED_SHARE, MAX_BLOCKS_PER_READ, SPARE_BLOCKS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -64,6 +65,32 @@ impl Cache {
 
     pub fn block(&self, id: BlockId) -> Option<&Block> {
         self.written.blocks.get(&id).or_else(|| self.fetched.blocks.get(&id))
+    }
+
+    /// All of `located`, unless a read would have to wait for any of it.
+    pub fn chunks(&self, stream: StreamId, located: &[Located]) -> Option<Vec<Chunk>> {
+        let mut chunks = Vec::with_capacity(located.len());
+        for &Located { offset: first, bytes, commit, location } in located {
+            let mut offset = first;
+            let mut add = |bytes: Bytes| {
+                let start = offset;
+                offset += bytes.len() as u64;
+                chunks.push(Chunk { offset: start, commit, bytes, leads_extent: start == first });
+            };
+            match location {
+                DataLocation::Log { lsn, at } => {
+                    add(self.entry(lsn)?.slice(at as usize..(at + bytes) as usize))
+                }
+                DataLocation::Object { object, at } => {
+                    for (index, within) in blocks_of(at, bytes) {
+                        let contents = self.block(BlockId { stream, object, index })?.get()?;
+                        add((within.end <= contents.len()).then(|| contents.slice(within))?);
+                    }
+                }
+                DataLocation::Page(_) | DataLocation::LogPage(_) | DataLocation::Lost => return None,
+            }
+        }
+        Some(chunks)
     }
 
     /// Whether a read would have to wait for any entry, and for any block.

@@ -128,7 +128,7 @@ impl Container {
     ) -> Result<Vec<Chunk>> {
         let mut located = self.locate(origin, &range)?;
         loop {
-            let mut chunks = Vec::with_capacity(located.1.len());
+            let mut chunks = Vec::new();
             let error = match self.fetch(origin, &located, range.end..ahead_to, &mut chunks).await {
                 Ok(()) => return Ok(chunks),
                 Err(error) => error,
@@ -190,6 +190,11 @@ impl Container {
         chunks: &mut Vec<Chunk>,
     ) -> Result<()> {
         let mut located = self.open_pages(*stream, located.clone()).await?;
+        if let Some(cached) = { self.cache.lock().chunks(*stream, &located) } {
+            self.read_ahead(origin, ahead, false);
+            *chunks = cached;
+            return Ok(());
+        }
         let (lacks_entries, lacks_blocks) = self.cache.lock().lacks(*stream, &located);
         // Readers of the log must all be waiting at once, to share its reads.
         let mut turn = if lacks_blocks { Some(self.cold_turn(origin, *stream).await) } else { None };
@@ -199,19 +204,7 @@ impl Container {
             located.retain(|it| it.offset < end);
             ahead.start = end;
         }
-        if !ahead.is_empty() {
-            let budget_bytes = self.cache.lock().fetched_budget_bytes() / 2;
-            let window = self.read_ahead.lock().advance(
-                (origin, ahead.start),
-                has_missed,
-                budget_bytes,
-                self.env.now(),
-            );
-            if let Some((bytes, share_bytes)) = window {
-                let range = ahead.start..ahead.end.min(ahead.start + bytes);
-                self.env.spawn(self.clone().fetch_ahead(origin, range, share_bytes)).detach();
-            }
-        }
+        self.read_ahead(origin, ahead, has_missed);
         for Located { mut offset, bytes, commit, location } in located {
             let first = offset;
             let mut add = |bytes: Bytes| {
@@ -243,6 +236,18 @@ impl Container {
             }
         }
         Ok(())
+    }
+
+    fn read_ahead(self: &Arc<Self>, origin: Origin, ahead: Range<Offset>, has_missed: bool) {
+        if ahead.is_empty() {
+            return;
+        }
+        let (budget_bytes, now) = (self.cache.lock().fetched_budget_bytes() / 2, self.env.now());
+        let window = self.read_ahead.lock().advance((origin, ahead.start), has_missed, budget_bytes, now);
+        if let Some((bytes, share_bytes)) = window {
+            let range = ahead.start..ahead.end.min(ahead.start + bytes);
+            self.env.spawn(self.clone().fetch_ahead(origin, range, share_bytes)).detach();
+        }
     }
 
     async fn cold_turn(&self, origin: Origin, stream: StreamId) -> ColdTurn {

@@ -102,8 +102,10 @@ impl Collector<'_> {
         self.hurry_for_operator();
         self.follows_urgent_orders = container.has_urgent_orders.swap(false, Relaxed);
         let (mut unused, mut in_use) = (Unused::new(), Vec::new());
-        let mut holes = container.inspect(Holes::of);
-        for (stream, mut references) in container.inspect(|state| References::find(state, true)) {
+        let recording = container.recording.lock().await;
+        let (mut holes, all) = container.inspect(|state| (Holes::of(state), References::find(state, true)));
+        drop(recording);
+        for (stream, mut references) in all {
             container.open_pages_of(stream, &mut references).await.ok();
             if !references.spanning_pages.is_empty() {
                 container

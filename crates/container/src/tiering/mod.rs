@@ -30,6 +30,7 @@ use anabranch_platform::{Backoff, Env, Task};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{OptionFuture, join};
+use parking_lot::MutexGuard;
 use tokio::sync::oneshot;
 
 use self::uploads::Uploads;
@@ -149,7 +150,7 @@ pub(super) async fn tier(container: Arc<Container>) {
             Some(()) = OptionFuture::from(listed) => {
                 let Uploaded { tiered, blocks, layout, took, ended, .. } = uploaded.pop_front().expect("it was waited for");
                 cursors.entry(tiered.stream).and_modify(|cursor: &mut Cursor| cursor.is_paging &= !tiered.has_pages());
-                record(&container, tiered, blocks, layout, took + (env.now() - ended));
+                record(&container, tiered, blocks, layout, took + (env.now() - ended)).await;
             }
             ((tiered, object, put), took) = uploads.next() => {
                 let (mut blocks, layout) = object.map(|it| (it.contents, Some(it.layout))).unwrap_or_default();
@@ -207,7 +208,7 @@ fn plan_next(
     let must_page = cursor.must_page;
     let page_extents =
         (!cursor.is_paging).then_some(if must_page { SMALLEST_PAGE } else { settings.page_extents });
-    let (object, has_held) = (cursor.next.1, core.bypass.waiting(stream, container.env.now()).bytes > 0);
+    let (object, has_held) = (cursor.next.1, core.bypass.waiting(stream).bytes > 0);
     let has_more = has_held || (must_page && core.state().pageable_items(stream) > 0);
     let maker = container.makers.current(&mut core);
     let plan = core.state().plan(stream, &entries, (object, maker), page_extents, has_more);
@@ -238,7 +239,7 @@ fn due(
         let cursor = cursors
             .entry(stream)
             .or_insert_with(|| Cursor::at((Lsn(0), tiering_queue.next_object()), &container.env));
-        let held = core.bypass.waiting(stream, now);
+        let held = core.bypass.waiting(stream);
         let logged = tiering_queue.next_batch(cursor.next.0..log.acknowledged, object_bytes);
         let is_pressing = logged.as_ref().is_some_and(|(entries, _)| {
             let is_old = now
@@ -251,7 +252,7 @@ fn due(
             is_old || blocks_the_log
         });
         let (entries, logged_bytes) = logged.unwrap_or((log.acknowledged..log.acknowledged, 0));
-        let enough_bytes = match held.is_ripe {
+        let enough_bytes = match held.is_ripe(now) {
             true => core.smallest_object_bytes(),
             false => (object_bytes as f64 * (1.0 - cursor.earliness)) as u64,
         };
@@ -381,7 +382,14 @@ async fn assemble(container: &Container, plan: &Plan, held: &[Bytes], mut draft:
     Ok(draft)
 }
 
-fn record(container: &Container, tiered: Tiered, blocks: Vec<Bytes>, layout: Option<Layout>, took: Duration) {
+/// An object may hold thousands of appends, and writers must not wait for them all.
+pub(crate) async fn record(
+    container: &Container,
+    tiered: Tiered,
+    blocks: Vec<Bytes>,
+    layout: Option<Layout>,
+    took: Duration,
+) {
     if tiered.has_pages() {
         container.env.count("index_paged_out");
     }
@@ -394,12 +402,23 @@ fn record(container: &Container, tiered: Tiered, blocks: Vec<Bytes>, layout: Opt
         }
     }
     let object = tiered.object.map(|(number, _)| (tiered.stream, number));
-    {
+    let (_recording, mut tiered) = (container.recording.lock().await, Some(tiered));
+    let mut step = || {
         let mut core = container.core.lock();
-        core.bypass.note_upload_time(took);
-        core.note_tiered(tiered);
-        // Under the same lock, or a manifest could name an object that the collector has already found unused.
-        object.inspect(|object| _ = core.listings.unrecorded.remove(object));
+        if let Some(tiered) = tiered.take() {
+            core.bypass.note_upload_time(took);
+            core.note_tiered(tiered);
+        }
+        let has_more = object.is_some_and(|object| core.note_stored(object));
+        // Before the collector looks, or a manifest could name an object that it has already found unused.
+        object.filter(|_| !has_more).inspect(|object| _ = core.listings.unrecorded.remove(object));
+        MutexGuard::unlock_fair(core);
+        has_more
+    };
+    while step() {
+        container.env.count("object_recorded_in_steps");
+        container.work.notify_one();
+        tokio::task::yield_now().await;
     }
     if let Some(object) = object {
         container.sample.lock().note_recorded(object);

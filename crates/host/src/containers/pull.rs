@@ -186,7 +186,7 @@ impl Puller {
         self.node.count_request();
         let answer = Answer::new(appends.len(), self.env.wall_clock(), |it| drop(deliver.send(it)));
         for (index, (append, events)) in appends.into_iter().enumerate() {
-            container.submit(Pending { append, events, slot: Slot::new(&answer, index) }, Duration::ZERO);
+            container.submit([Pending::new(append, events, Slot::new(&answer, index))], Duration::ZERO);
         }
         drop(answer);
         let mut failure = Error::Unavailable("the pieces cannot be read yet".into());

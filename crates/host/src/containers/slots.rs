@@ -152,7 +152,7 @@ impl Slots {
         for pending in waiting.into_iter().flatten() {
             self.context.env.count("append_awaited_takeover");
             match self.container(id) {
-                Ok(container) => container.submit(pending, Duration::ZERO),
+                Ok(container) => container.submit([pending], Duration::ZERO),
                 Err(error) => pending.slot.fail(error),
             }
         }

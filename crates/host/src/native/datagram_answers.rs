@@ -12,14 +12,14 @@ use anabranch_model::{ClientId, ClusterId, ContainerId, Segment, SegmentId};
 use anabranch_platform::{DatagramSocket, Env, OutgoingDatagrams};
 use anabranch_wire::calls::events::{Mark, Outcome, Written};
 use anabranch_wire::datagram::{Answer, Datagram, DatagramId, MAX_AMPLIFICATION, MAX_DATAGRAM_BYTES};
-use anabranch_wire::delays::KnownDelays;
+use anabranch_wire::delays::ExpectedDelays;
 use anabranch_wire::encryption::REQUEST_OVERHEAD_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::refusals::Refusals;
-use super::tickets::Bearer;
-use crate::node::routes::RouteTable;
+use super::tickets::{Bearer, Tickets};
+use crate::node::NodeHandle;
 use crate::tuning::{ANSWER_SHARED_WITHIN, ANSWERS_PER_DATAGRAM};
 
 pub(super) struct Sender {
@@ -52,17 +52,12 @@ impl Request {
 
 impl Sender {
     pub fn client(&self) -> ClientId {
-        self.bearer.as_ref().map(Bearer::client).unwrap_or_default()
-    }
-
-    /// What this host calls one of the sender's datagrams.
-    pub fn own_id(&self, id: DatagramId) -> DatagramId {
-        self.bearer.as_ref().map_or(id, |bearer| bearer.own_id(id))
+        self.bearer.as_ref().map(|it| it.caller.client).unwrap_or_default()
     }
 
     /// Whether one packet can answer both.
     fn is_same_as(&self, other: &Self) -> bool {
-        let ticket = |sender: &Self| sender.bearer.as_ref().map(Bearer::ticket);
+        let ticket = |sender: &Self| sender.bearer.as_ref().map(|it| it.ticket);
         self.address == other.address && ticket(self) == ticket(other)
     }
 
@@ -108,9 +103,12 @@ pub(super) type FindSuccessors<'a> = &'a (dyn Fn(ContainerId, SegmentId) -> Opti
 pub(super) struct AnswerSender<'a> {
     env: &'a Env,
     udp: &'a dyn DatagramSocket,
+    tickets: Option<&'a Tickets>,
     cluster: ClusterId,
-    routes: &'a RouteTable,
-    delays: &'a KnownDelays,
+    node: &'a NodeHandle,
+    /// These two are read once for each batch.
+    routes_version: u64,
+    delays: ExpectedDelays,
     successors_of: FindSuccessors<'a>,
     refusals: Refusals,
     /// These keep their memory from one batch to the next.
@@ -124,18 +122,19 @@ impl<'a> AnswerSender<'a> {
     pub fn new(
         env: &'a Env,
         udp: &'a dyn DatagramSocket,
-        cluster: ClusterId,
-        routes: &'a RouteTable,
-        delays: &'a KnownDelays,
+        tickets: Option<&'a Tickets>,
+        node: &'a NodeHandle,
         successors_of: FindSuccessors<'a>,
     ) -> Self {
         let (refusals, spare_queue, encoded, outgoing) = Default::default();
         Self {
             env,
             udp,
-            cluster,
-            routes,
-            delays,
+            tickets,
+            cluster: node.cluster(),
+            node,
+            routes_version: 0,
+            delays: ExpectedDelays::default(),
             successors_of,
             refusals,
             spare_queue,
@@ -152,6 +151,7 @@ impl<'a> AnswerSender<'a> {
         settle(&ready);
         ready.sort_by_cached_key(|(request, _)| (request.from.address.port(), request.from.address.ip()));
         let (now, mut replies) = (self.env.now(), ready.drain(..).peekable());
+        (self.routes_version, self.delays) = (self.node.routes().version(), self.node.delays().get(now));
         while let Some((request, reply)) = replies.next() {
             match reply {
                 Reply::Withheld(_) => {}
@@ -187,13 +187,16 @@ impl<'a> AnswerSender<'a> {
         let Request { id, arrived, known_routes, container, .. } = *request;
         let held_ms = (now - arrived).as_millis() as u32;
         let knows_stand_ins = request.from.version == PROTOCOL.version;
-        let (routes_version, mut route_changes) = self.routes.changes_since(known_routes, knows_stand_ins);
+        let (routes_version, mut route_changes) = match known_routes < self.routes_version {
+            true => self.node.routes().changes_since(known_routes, knows_stand_ins),
+            false => (self.routes_version, None),
+        };
         route_changes.iter_mut().for_each(|changes| changes.level = self.env.level().get());
         let refusing_for = container.map(|container| self.time_refusal(container, &written, now));
         // A client with later routes may know that the container has just been given to this host.
         let refusing_for_ms =
             refusing_for.filter(|_| known_routes <= routes_version).map_or(0, |it| it.as_millis() as u32);
-        let delays = container.map(|_| self.delays.get(now)).unwrap_or_default();
+        let delays = container.map(|_| self.delays.clone()).unwrap_or_default();
         let is_sealed = matches!(written.outcomes[..], [Outcome::Mark(Mark { sealed: true, .. })]);
         let sealed = container.zip(request.segment).filter(|_| is_sealed);
         let successors = sealed.and_then(|(container, segment)| (self.successors_of)(container, segment));
@@ -249,7 +252,7 @@ impl<'a> AnswerSender<'a> {
         datagram.encode_into(&[], &mut self.encoded)?;
         let encoded = Datagram::in_version(to.version, &self.encoded)?;
         let packet = match &to.bearer {
-            Some(bearer) => bearer.encrypt(&encoded, &mut self.encrypted)?,
+            Some(bearer) => self.tickets?.encrypt(bearer, &encoded, &mut self.encrypted)?,
             None => &encoded,
         };
         (packet.len() <= limit_bytes).then(|| self.outgoing.push(to.address, packet))?;

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use super::datagram_answers::{AnswerQueue, AnswerSender, Reply, Request, Sender};
 use super::latency::record_latency;
 use super::seen::{Ids, Novelty, Seen};
-use super::tickets::{Bearer, Tickets};
+use super::tickets::{Rights, Tickets};
 use crate::node::NodeHandle;
 use crate::service::{Authorized, Batch, Caller, Relaying, Service, require_whole};
 use crate::tuning::{DATAGRAM_BATCHES_PER_TURN, PENDING_OVERHEAD_BYTES, SUCCESSORS_PER_ANSWER};
@@ -78,6 +78,11 @@ impl Datagrams {
         }))
     }
 
+    /// What this host calls one of the sender's datagrams.
+    fn own_id(&self, from: &Sender, id: DatagramId) -> DatagramId {
+        self.tickets.as_ref().zip(from.bearer.as_ref()).map_or(id, |(tickets, it)| tickets.own_id(it, id))
+    }
+
     fn holds(&self, id: DatagramId) -> bool {
         self.unanswered.lock().ids.contains(&id) || self.watches.lock().ids.contains(&id)
     }
@@ -108,15 +113,15 @@ impl Datagrams {
         let _taking = self.taking.lock();
         let mut take = |packet: &mut [u8], address| {
             let (packet, _excess) = packet.split_at_mut(packet.len().min(MAX_DATAGRAM_BYTES));
-            let (bearer, bytes) = match &self.tickets {
+            let (bearer, rights, bytes) = match &self.tickets {
                 Some(tickets) => match tickets.decrypt(packet) {
-                    Some((bearer, bytes)) => (Some(bearer), bytes),
+                    Some((bearer, rights, bytes)) => (Some(bearer), Some(rights), bytes),
                     None => return,
                 },
-                None => (None, &*packet),
+                None => (None, None, &*packet),
             };
             let (request_bytes, version) = (bytes.len(), Datagram::version_of(bytes));
-            self.take(Sender { address, bearer, request_bytes, version }, bytes);
+            self.take(Sender { address, bearer, request_bytes, version }, rights, bytes);
         };
         (0..DATAGRAM_BATCHES_PER_TURN).all(|_| self.udp.take_batch(&mut take))
     }
@@ -125,14 +130,8 @@ impl Datagrams {
     pub async fn send_answers(self: Arc<Self>) {
         let successors_of =
             |container, segment| self.service.successors(container, segment, SUCCESSORS_PER_ANSWER);
-        let mut sender = AnswerSender::new(
-            &self.env,
-            &*self.udp,
-            self.cluster,
-            self.node.routes(),
-            self.node.delays(),
-            &successors_of,
-        );
+        let mut sender =
+            AnswerSender::new(&self.env, &*self.udp, self.tickets.as_deref(), &self.node, &successors_of);
         loop {
             sender.send_next(&self.answers, |ready| self.settle(ready)).await;
         }
@@ -164,7 +163,7 @@ impl Datagrams {
         self.env.spawn_here(async move { this.answers.wake() }).detach();
     }
 
-    fn take(self: &Arc<Self>, from: Sender, bytes: &[u8]) {
+    fn take(self: &Arc<Self>, from: Sender, rights: Option<Rights>, bytes: &[u8]) {
         let request = |from, id, known_routes| Request {
             from,
             id,
@@ -175,14 +174,21 @@ impl Datagrams {
             accepted_as: None,
         };
         match Datagram::decode(bytes) {
-            Ok((Datagram::Probe(id), events)) => self.write(request(from, id, u64::MAX), Vec::new(), events),
+            Ok((Datagram::Probe(id), events)) => {
+                self.write(request(from, id, u64::MAX), rights, Vec::new(), events)
+            }
             Ok((Datagram::Write { id, cluster, known_routes, appends }, events))
                 if cluster == self.cluster && appends.iter().all(suits) =>
             {
                 let (container, segment) = appends.first().map(|it| (it.container, it.segment)).unzip();
-                self.write(Request { container, segment, ..request(from, id, known_routes) }, appends, events)
+                self.write(
+                    Request { container, segment, ..request(from, id, known_routes) },
+                    rights,
+                    appends,
+                    events,
+                )
             }
-            Ok((Datagram::Enquiry(id), _)) if self.holds(from.own_id(id)) => {
+            Ok((Datagram::Enquiry(id), _)) if self.holds(self.own_id(&from, id)) => {
                 self.env.count("datagram_held");
                 self.reply(request(from, id, u64::MAX), Reply::Held);
             }
@@ -200,7 +206,7 @@ impl Datagrams {
         if !self.has_room_for(&self.watches.lock().by_client, &request.from) {
             return;
         }
-        let (own_id, client) = (request.from.own_id(request.id), request.from.client());
+        let (own_id, client) = (self.own_id(&request.from, request.id), request.from.client());
         self.watches.lock().add(own_id, client);
         let this = self.clone();
         let watch = async move {
@@ -215,9 +221,15 @@ impl Datagrams {
     }
 
     /// A rejection is sent only for a datagram of which no earlier copy can have been stored.
-    fn write(self: &Arc<Self>, request: Request, appends: Vec<Append>, events: &[u8]) {
+    fn write(
+        self: &Arc<Self>,
+        request: Request,
+        rights: Option<Rights>,
+        appends: Vec<Append>,
+        events: &[u8],
+    ) {
         let Request { ref from, id, arrived, .. } = request;
-        let (own_id, client) = (from.own_id(id), from.client());
+        let (own_id, client) = (self.own_id(from, id), from.client());
         if !self.has_room_for(&self.unanswered.lock().by_client, from) {
             self.env.count("datagram_turned_away");
             return self
@@ -233,8 +245,7 @@ impl Datagrams {
             return;
         }
         self.unanswered.lock().add(own_id, client);
-        let (events, rights) = (Bytes::copy_from_slice(events), from.bearer.as_ref().map(Bearer::rights));
-        let this = self.clone();
+        let (events, this) = (Bytes::copy_from_slice(events), self.clone());
         let (count, is_named) = (appends.len(), are_named(&appends));
         let deliver = move |written: Written| {
             let may_send =

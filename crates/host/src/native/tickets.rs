@@ -5,6 +5,7 @@
 //! clock has a part in that. Nothing is remembered of a packet that has not proved authentic.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::hash::{Hash, Hasher};
 use std::pin::pin;
 use std::sync::Arc;
@@ -38,7 +39,9 @@ pub(crate) struct Tickets {
     /// For each master key.
     max_tickets: u64,
     keys: RwLock<Keys>,
-    answering: Arc<Secrets>,
+    /// These two are drawn for each process.
+    nonces: AnswerNonces,
+    id_hasher: SipHasher13,
 }
 
 #[derive(Default)]
@@ -52,31 +55,31 @@ struct Keys {
 struct KeyInUse {
     deriver: KeyDeriver,
     /// By serial, so that shards seldom wait for each other. A replay may come to any of them.
-    windows: [Mutex<FxHashMap<TicketSerial, ReplayWindow<REQUEST_WINDOW_WORDS>>>; 32],
+    windows: [Mutex<FxHashMap<TicketSerial, Session>>; 32],
     windows_held: Mutex<Holdings>,
+}
+
+/// What is kept of a ticket that has proved authentic. Working out its key and its client takes three hashes.
+struct Session {
+    window: ReplayWindow<REQUEST_WINDOW_WORDS>,
+    ticket: Ticket,
+    key: TicketKey,
+    client: ClientId,
 }
 
 /// Who has sent a request, and what it takes to answer it.
 pub(crate) struct Bearer {
-    rights: Rights,
+    pub caller: CallerId,
+    pub ticket: Ticket,
     key: TicketKey,
     number: u64,
-    ticket: Ticket,
-    answering: Arc<Secrets>,
 }
 
 /// What a request may do.
-#[derive(Clone)]
 pub(crate) struct Rights {
     client: Client,
     /// An earlier process at this address may have acted on the request, so this one must not.
     is_for_earlier_boot: bool,
-}
-
-/// Drawn for each process.
-struct Secrets {
-    nonces: AnswerNonces,
-    id_hasher: SipHasher13,
 }
 
 /// Why a packet is dropped.
@@ -107,7 +110,6 @@ impl Rejection {
 impl Tickets {
     pub fn new(env: &Env, credentials: Arc<Credentials>, own: Recipient, max_tickets: u64) -> Self {
         let id_hasher = SipHasher13::new_with_keys(env.secret(), env.secret());
-        let answering = Arc::new(Secrets { nonces: AnswerNonces::draw(env), id_hasher });
         Self {
             env: env.clone(),
             credentials,
@@ -115,7 +117,8 @@ impl Tickets {
             own,
             max_tickets,
             keys: RwLock::default(),
-            answering,
+            nonces: AnswerNonces::draw(env),
+            id_hasher,
         }
     }
 
@@ -169,11 +172,11 @@ impl Tickets {
     }
 
     /// Returns the datagram that is in `packet`, or counts why there is none.
-    pub fn decrypt<'a>(&self, packet: &'a mut [u8]) -> Option<(Bearer, &'a [u8])> {
+    pub fn decrypt<'a>(&self, packet: &'a mut [u8]) -> Option<(Bearer, Rights, &'a [u8])> {
         self.validate(packet).inspect_err(|rejection| self.env.count(rejection.counter())).ok()
     }
 
-    fn validate<'a>(&self, packet: &'a mut [u8]) -> Result<(Bearer, &'a [u8]), Rejection> {
+    fn validate<'a>(&self, packet: &'a mut [u8]) -> Result<(Bearer, Rights, &'a [u8]), Rejection> {
         let header = RequestHeader::peek(packet).ok_or(Rejection::Forged)?;
         let RequestHeader { ticket, recipient, number } = header;
         let Keys { in_use, oldest, .. } = &*self.current_keys();
@@ -182,7 +185,10 @@ impl Tickets {
         }
         let no_key = if ticket.master_key < *oldest { Rejection::Expired } else { Rejection::Forged };
         let master_key = in_use.get(&ticket.master_key).ok_or(no_key)?;
-        let key = master_key.deriver.key_of(&ticket);
+        let mut sessions = master_key.windows[ticket.serial.0 as usize % master_key.windows.len()].lock();
+        let known =
+            sessions.get(&ticket.serial).filter(|it| it.ticket == ticket).map(|it| (it.key, it.client));
+        let key = known.map_or_else(|| master_key.deriver.key_of(&ticket), |(key, _)| key);
         let datagram = key.cipher().decrypt_request(&header, packet).ok_or(Rejection::Forged)?;
 
         if ticket.expires <= self.env.wall_clock() {
@@ -190,24 +196,29 @@ impl Tickets {
         }
         let principal = self.principal(ticket.token).ok_or(Rejection::Revoked)?;
         let caller = CallerId {
-            client: ClientId::of(&principal.client),
+            client: known.map_or_else(|| ClientId::of(&principal.client), |(_, client)| client),
             token: ticket.first_token.unwrap_or(ticket.token),
         };
         if !recipient.has_address_of(self.own) {
             return Err(Rejection::Replayed);
         }
-        if !self.is_first(master_key, caller.client, ticket.serial, number)? {
+        let session = match sessions.entry(ticket.serial) {
+            Entry::Occupied(session) => session.into_mut(),
+            Entry::Vacant(place) => {
+                self.count_new_session(master_key, caller.client)?;
+                place.insert(Session { window: ReplayWindow::default(), ticket, key, client: caller.client })
+            }
+        };
+        if !session.window.accept(number) {
             return Err(Rejection::Replayed);
         }
         let is_for_earlier_boot = recipient != self.own;
         if is_for_earlier_boot {
             self.env.count("datagram_for_earlier_boot");
         }
-        let (rights, answering) = (
-            Rights { client: Client { id: caller, token: ticket.token, principal }, is_for_earlier_boot },
-            self.answering.clone(),
-        );
-        Ok((Bearer { rights, key, number, ticket, answering }, datagram))
+        let rights =
+            Rights { client: Client { id: caller, token: ticket.token, principal }, is_for_earlier_boot };
+        Ok((Bearer { caller, ticket, key, number }, rights, datagram))
     }
 
     fn principal(&self, token: TokenId) -> Option<Arc<Principal>> {
@@ -266,49 +277,25 @@ impl Tickets {
     }
 
     /// No window is ever evicted to make room, since its ticket's packets could then be replayed.
-    fn is_first(
-        &self,
-        KeyInUse { windows, windows_held, .. }: &KeyInUse,
-        client: ClientId,
-        serial: TicketSerial,
-        number: u64,
-    ) -> Result<bool, Rejection> {
-        let mut windows = windows[serial.0 as usize % windows.len()].lock();
-        if let Some(window) = windows.get_mut(&serial) {
-            return Ok(window.accept(number));
-        }
+    fn count_new_session(&self, master_key: &KeyInUse, client: ClientId) -> Result<(), Rejection> {
         let quota = self.credentials.connection_quota(client).saturating_mul(TICKETS_PER_CONNECTION);
-        let mut held = windows_held.lock();
+        let mut held = master_key.windows_held.lock();
         if held.of(client) >= quota || held.has_its_share(client, self.max_tickets) {
             return Err(Rejection::OverQuota);
         }
         held.change(client, 0, 1);
-        Ok(windows.entry(serial).or_default().accept(number))
-    }
-}
-
-impl Bearer {
-    pub fn rights(&self) -> Rights {
-        self.rights.clone()
+        Ok(())
     }
 
     /// A client chooses its ids, and must be unable to make them collide in a table, or with another's.
-    pub fn own_id(&self, id: DatagramId) -> DatagramId {
-        let mut hasher = self.answering.id_hasher;
-        (self.rights.client.id.token, id).hash(&mut hasher);
+    pub fn own_id(&self, bearer: &Bearer, id: DatagramId) -> DatagramId {
+        let mut hasher = self.id_hasher;
+        (bearer.caller.token, id).hash(&mut hasher);
         DatagramId(hasher.finish())
     }
 
-    pub fn client(&self) -> ClientId {
-        self.rights.client.id.client
-    }
-
-    pub fn ticket(&self) -> Ticket {
-        self.ticket
-    }
-
     /// `None` if the packet does not fit in `buffer`.
-    pub fn encrypt<'a>(&self, answer: &[u8], buffer: &'a mut [u8]) -> Option<&'a [u8]> {
-        self.key.cipher().encrypt_answer(self.number, &self.answering.nonces, answer, buffer)
+    pub fn encrypt<'a>(&self, to: &Bearer, answer: &[u8], buffer: &'a mut [u8]) -> Option<&'a [u8]> {
+        to.key.cipher().encrypt_answer(to.number, &self.nonces, answer, buffer)
     }
 }

@@ -59,13 +59,15 @@ impl Service {
         self.router.node.count_request();
         let appends = batch.split();
         let answer = Answer::new(appends.len(), self.env.wall_clock(), deliver);
-        for (index, (append, events)) in appends.enumerate() {
+        let appends = appends.enumerate().filter_map(|(index, (append, events))| {
             let slot = Slot::new(&answer, index);
-            match append.source {
-                Source::Unchecked => slot.fail(unchecked()),
-                _ => self.router.append(Pending { append, events, slot }, relaying, max_defer),
+            if matches!(append.source, Source::Unchecked) {
+                slot.fail(unchecked());
+                return None;
             }
-        }
+            Some(Pending::new(append, events, slot))
+        });
+        self.router.append(appends, relaying, max_defer);
     }
 
     /// The answer to so many appends that are all turned away.

@@ -9,7 +9,7 @@ use anabranch_platform::{DatagramRole, Env};
 use anabranch_wire::calls::events::{Append, GetRoutes, GetTicket, Routes, Sequenced, Source};
 use anabranch_wire::calls::tokens::CreateToken;
 use anabranch_wire::datagram::{Datagram, DatagramId, MAX_DATAGRAM_BYTES};
-use anabranch_wire::encryption::{ClientSession, Recipient};
+use anabranch_wire::encryption::{ClientSession, IssuedTicket, Recipient};
 use anabranch_wire::rpc::Peer;
 use bytes::Bytes;
 
@@ -61,10 +61,15 @@ impl TicketHolder {
 
     /// Gets a new ticket, and the routes.
     pub async fn renew(&mut self) -> Result<()> {
+        self.renew_and_keep().await.map(drop)
+    }
+
+    pub async fn renew_and_keep(&mut self) -> Result<IssuedTicket> {
         let home = Peer::new(&self.env, self.home.clone(), SETTINGS);
-        self.session.adopt(home.call(&GetTicket::default()).await?);
+        let issued = home.call(&GetTicket::default()).await?;
+        self.session.adopt(issued.clone());
         self.routes = home.call(&GetRoutes).await?;
-        Ok(())
+        Ok(issued)
     }
 
     pub fn owner_of(&self, segment: Segment) -> Address {

@@ -150,6 +150,18 @@ fn a_packet_that_is_changed_anywhere_or_sent_in_the_clear_is_dropped_and_spoils_
     });
 }
 
+#[test]
+fn a_ticket_that_a_host_has_met_cannot_be_changed_by_its_holder() {
+    run(Tuning::default(), async |scene| {
+        let mut issued = scene.holder.renew_and_keep().await.unwrap();
+        scene.require_a_write_to_be_stored().await;
+        issued.ticket.expires = issued.ticket.expires + HOUR;
+        scene.holder.session.adopt(issued);
+        let packet = scene.new_write();
+        scene.require_dropped(&scene.owner, &packet, "datagram_forged").await;
+    });
+}
+
 /// The first copy was turned down, so no mark stands in the way of a second.
 #[test]
 fn a_recorded_packet_is_not_acted_on_again_by_any_host_at_any_time() {

@@ -39,7 +39,7 @@ impl PartialEq for ChosenId {
 fn writers_whose_ids_were_chosen_to_collide_take_little_work_to_replay_and_to_restore() {
     const WRITERS: u64 = 10_000;
     let mut writers = ByStream::default();
-    (0..WRITERS).for_each(|id| *writers.entry((StreamId(1), ChosenId(id))).or_default() = id);
+    (0..WRITERS).for_each(|id| _ = writers.insert((StreamId(1), ChosenId(id)), id));
     let restored: ByStream<ChosenId, u64> = codec::decode(&codec::encode(&writers)).unwrap();
     assert_eq!(restored.values().count() as u64, WRITERS);
     let each = COMPARISONS.get() / WRITERS;

@@ -57,7 +57,7 @@ impl Directory {
     }
 
     pub fn knows(&self, part: Identify) -> bool {
-        self.known(part).is_some()
+        self.with_known(part, |_| ()).is_some()
     }
 
     pub fn knows_for_good(&self, part: Identify) -> bool {
@@ -66,6 +66,20 @@ impl Directory {
 
     /// Holds the stream's name against `rule`. `container` is where the caller says that the segment is.
     pub async fn require(
+        self: &Arc<Self>,
+        asker: ClientId,
+        container: Option<ContainerId>,
+        part: Identify,
+        rule: impl Fn(&StreamName) -> Result<()>,
+    ) -> Result<()> {
+        if self.with_known(part, &rule).is_some_and(|judged| judged.is_ok()) {
+            return Ok(());
+        }
+        // It is boxed, or every append's check would be as large as a lookup.
+        Box::pin(self.look_up_and_require(asker, container, part, rule)).await
+    }
+
+    async fn look_up_and_require(
         self: &Arc<Self>,
         asker: ClientId,
         container: Option<ContainerId>,
@@ -106,8 +120,13 @@ impl Directory {
     }
 
     fn known(&self, part: Identify) -> Option<StreamName> {
-        let (name, expiry) = self.names.lock().get(&part).cloned()?;
-        expiry.is_none_or(|expiry| self.env.now() < expiry).then_some(name)
+        self.with_known(part, StreamName::clone)
+    }
+
+    fn with_known<T>(&self, part: Identify, look: impl FnOnce(&StreamName) -> T) -> Option<T> {
+        let names = self.names.lock();
+        let (name, expiry) = names.get(&part)?;
+        expiry.is_none_or(|expiry| self.env.now() < expiry).then(|| look(name))
     }
 
     /// Asks a container's owner, or for `None` the controller. It is done by a task of its own, since the caller may
