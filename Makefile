@@ -160,7 +160,7 @@ bench-overload: build-guided
 	@scripts/require etcd
 	scripts/bench-overload $(BENCH)
 
-# What one host carries with 1, 2, 4 and 8 cores. It needs 24 more, ten minutes, and 30 GB under TMPDIR. BENCH may give flags.
+# What one host carries with 1, 2, 4, 8 and 16 cores. It needs 16 more, ten minutes, and 30 GB under TMPDIR. BENCH may give flags.
 bench-ceiling: build-guided
 	@scripts/require etcd
 	scripts/bench-ceiling $(BENCH)
