@@ -181,6 +181,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [cost-of-the-fixes](cost-of-the-fixes.md): what those fixes cost in speed and availability, and which formats they changed.
 - [crowds-of-clients](crowds-of-clients.md): 12,000 terminals on three hosts, how their trouble fed itself, and what still binds.
 - [shards](shards.md): using a host's cores, with one port and as few threads as its load needs.
+- [container-lock](container-lock.md): why 12,000 terminals waited at half their load, and what stands between the score and its roofline.
 - [kafka-listener](kafka-listener.md): serving Kafka's clients from streams that split and merge, with offsets found by counting.
 - [kafka-groups](kafka-groups.md): the coordinators' log, consumer groups, SASL, and compacting batches of records.
 - [kafka-transactions](kafka-transactions.md): both of Kafka's protocols on shadows, and what keeps Streams' state true through a rebalance.
