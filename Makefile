@@ -1,4 +1,4 @@
-.PHONY: build build-audit build-guided build-kafka profile check demo dist test test-programs test-docs test-real test-simulated test-pytest test-audit test-kafka test-kafka-quick test-python test-upgrade audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-large-state bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-takeover
+.PHONY: build build-audit build-guided build-kafka profile check demo dist test test-programs test-docs test-real test-simulated test-pytest test-audit test-kafka test-kafka-quick test-python test-upgrade audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-large-state bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-storage bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
@@ -141,6 +141,10 @@ lint:
 # under 5,000 narrow commits a second, or under 30,000 of 30 segments. HOSTS is 3 unless given.
 bench-commit:
 	cargo bench --locked -p anabranch-cli --bench commit -- $(HOSTS)
+
+# Compressed sizes and cold reads, 100,000 streams, a trickle into a large table, and idle readers. BENCH names parts. It takes 15 minutes.
+bench-storage:
+	cargo bench --locked -p anabranch-cli --bench storage -- $(BENCH)
 
 # One log on three servers, against fio on the same disk. It takes 10 GB under TMPDIR.
 bench-log:

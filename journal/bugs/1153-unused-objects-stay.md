@@ -26,6 +26,7 @@ Opening every page instead would need no record, but each takeover would read a 
 - The container's log has a new record and field, so this waits until the upgrade is finalised.
 - An object stays if it has any event that is kept.
 - An abort can cost reads of the pages that were made since its events were tiered.
-- **Open:** there is only one try at those pages. If they cannot be read then, the container moves just after a snapshot, or the upgrade is not finalised, the objects stay until retention passes them. `an_aborted_transactions_objects_go_once_the_page_that_spans_them_can_be_read_again` is expected to fail.
+- Pages that cannot be read are tried again in every round. `an_aborted_transactions_objects_go_once_the_page_that_spans_them_can_be_read_again` failed before that.
+- **Open:** the released objects are known only in memory. If the container moves after a snapshot and before the next round, they stay until retention passes them. No test shows that.
 - Past 128 holes in a stream's part of a container, a new one must have two objects, past 256 four, and so on. That bounds snapshots and manifests.
 - No test yet fails if a page that could not be opened is taken to refer to nothing. `a_page_that_cannot_be_read_keeps_its_objects_when_a_transaction_among_them_is_aborted` was meant to, and passed with that rule broken.

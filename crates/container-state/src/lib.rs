@@ -7,6 +7,7 @@ mod append;
 mod archive;
 pub mod backup;
 mod chains;
+mod changed_streams;
 mod checked_events;
 mod feeds;
 mod forgotten;
@@ -23,6 +24,7 @@ mod restore;
 mod run;
 mod segment;
 mod shelf;
+mod shelves;
 mod store;
 mod tails;
 mod tiering;
@@ -66,6 +68,7 @@ pub use self::run::{DataLocation, Located, ObjectNumber};
 use self::run::{RunId, Runs};
 pub use self::segment::SegmentState;
 pub use self::shelf::TieringQueue;
+pub use self::shelves::Shelves;
 use self::store::Data;
 pub use self::store::Target;
 pub use self::tails::Tails;
@@ -96,7 +99,7 @@ pub struct State {
     shadow_chains: BTreeMap<(TxnId, SegmentId), chains::ShadowChains>,
     open_transactions: Arc<OpenTransactions>,
     runs: Runs,
-    shelves: BTreeMap<StreamId, TieringQueue>,
+    shelves: Shelves,
     marks: Marks,
     /// Every order up to this one has been accepted.
     obeyed: OrderNumber,
@@ -239,10 +242,8 @@ impl StateMachine for State {
     fn apply(&mut self, record: Record, body: BodyPlace) {
         match record {
             Record::Store { target, data, latest } => self.store(target, data, body, latest),
-            Record::ExpectDetours => drop(self.shelves.entry(DETOURS).or_default()),
-            Record::JoinBacklog { stream, entries } => {
-                self.shelves.get_mut(&stream).expect("it has a backlog").join(&entries)
-            }
+            Record::ExpectDetours => self.shelves.add(DETOURS),
+            Record::JoinBacklog { stream, entries } => self.shelves.change(stream, |it| it.join(&entries)),
             Record::LogPage { run, range } => self.runs.page_out(run, &range, body),
             Record::Order(order) => self.obey(order),
             Record::Logged(logged) => self.lengths.retain(|(order, ..)| logged.binary_search(order).is_err()),
@@ -270,7 +271,9 @@ impl StateMachine for State {
             Record::PagesSorted { stream, name, pages } => self.note_sorted((stream, name), pages),
             Record::Maker(maker) => self.makers.add(maker),
             Record::Holes { stream, holes } => {
-                _ = self.shelves.entry(stream).and_modify(|it| it.holes = holes)
+                if self.shelves.contains_key(&stream) {
+                    self.shelves.change(stream, |it| it.holes = holes)
+                }
             }
             Record::ForgetMakers(numbers) => self.makers.forget(&numbers),
             Record::AcceptForeign(acceptance) => self.makers.accept(acceptance),
@@ -315,8 +318,9 @@ impl State {
         self.segments.iter().map(|(id, segment)| (*id, segment)).filter(|(id, _)| !is_hidden(*id))
     }
 
-    pub fn segments_with_hidden(&self) -> impl Iterator<Item = &SegmentState> {
-        self.segments.values()
+    /// A hidden stream's too.
+    pub fn segment_states_of(&self, stream: StreamId) -> impl Iterator<Item = &SegmentState> {
+        self.segments_of(stream).iter().map(|id| &self.segments[id])
     }
 
     pub fn segments_of(&self, stream: StreamId) -> &[SegmentId] {
@@ -327,7 +331,7 @@ impl State {
         self.stream_names.get(&stream) == Some(name)
     }
 
-    pub fn shelves(&self) -> &BTreeMap<StreamId, TieringQueue> {
+    pub fn shelves(&self) -> &Shelves {
         &self.shelves
     }
 

@@ -92,7 +92,7 @@ impl State {
         });
         let start = segment.length;
         segment.append(body, &mut self.runs);
-        self.shelves.entry(stream).or_default().note_logged(body, false);
+        self.shelves.note_logged(stream, body, false);
         start
     }
 

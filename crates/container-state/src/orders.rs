@@ -53,7 +53,7 @@ impl State {
                 self.newest_segment = Some(segment.id);
                 self.segments.insert(segment.id, SegmentState::new(stream, segment));
                 self.segments_by_stream.entry(stream).or_default().push(segment.id);
-                self.shelves.entry(stream).or_default();
+                self.shelves.add(stream);
                 self.stream_names.extend(name.map(|name| (stream, name)));
                 if !is_open {
                     self.closed.entry(stream).or_default().insert(segment.id);
@@ -105,7 +105,10 @@ impl State {
             for id in self.segments_by_stream.remove(&stream).unwrap_or_default() {
                 self.drop_segment(id);
             }
-            self.shelves.remove(&stream);
+            if self.shelves.contains_key(&stream) {
+                self.shelves.remove(stream);
+                self.runs.note_references_changed(stream);
+            }
         }
         self.marks.drop_stream(stream);
     }

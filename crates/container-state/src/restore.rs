@@ -30,14 +30,14 @@ impl State {
 
     fn add_restored(&mut self, stream: StreamId, segment: Segment, kept: Range<Offset>) -> &mut SegmentState {
         self.segments_by_stream.entry(stream).or_default().push(segment.id);
-        self.shelves.entry(stream).or_default();
+        self.shelves.add(stream);
         let added = self.segments.entry(segment.id).or_insert(SegmentState::new(stream, segment));
         (added.head, added.length) = (kept.start, kept.end);
         added
     }
 
     pub fn restore_objects(&mut self, stream: StreamId, objects: TieringQueue) {
-        self.shelves.insert(stream, objects);
+        self.shelves.change(stream, |queue| *queue = objects);
     }
 
     /// `times` has where each stretch ends, with its latest time.

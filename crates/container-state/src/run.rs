@@ -4,17 +4,19 @@
 //! tiering can name what it moved by run and length, whatever merges happened meanwhile.
 
 use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::OnceLock;
 
 use anabranch_ledger::BodyPlace;
 use anabranch_model::{CommitNumber, Lsn, Offset, SegmentId, StreamId, Timestamp};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::PageRef;
+use super::changed_streams::ChangedStreams;
 use super::log_pages::{InLog, LogPage};
 use super::time_index::TimeIndex;
 
@@ -150,9 +152,15 @@ pub struct Runs {
     runs: FxHashMap<RunId, Run>,
     next: RunId,
     logged_extents: u64,
-    /// How often all of them have been gone through, since this was last asked.
+    /// Made when it is first needed.
     #[serde(skip)]
-    scans: AtomicU64,
+    by_stream: OnceLock<FxHashMap<StreamId, FxHashSet<RunId>>>,
+    /// The streams that may refer to other objects than they did.
+    #[serde(skip)]
+    changed: ChangedStreams,
+    /// How many extents segments' archives have been given since this was read.
+    #[serde(skip)]
+    archived_extents: u64,
     /// The objects of the runs that have been removed since this was last asked. They may have become unused.
     #[serde(skip)]
     released: Mutex<BTreeSet<(StreamId, ObjectNumber)>>,
@@ -164,21 +172,30 @@ impl Runs {
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Run> {
-        self.scan().map(|(_, run)| run)
-    }
-
-    pub fn take_scans(&self) -> u64 {
-        self.scans.swap(0, Ordering::Relaxed)
-    }
-
-    fn scan(&self) -> impl Iterator<Item = (&RunId, &Run)> {
-        self.scans.fetch_add(1, Ordering::Relaxed);
-        self.runs.iter()
+        self.runs.values()
     }
 
     /// In no fixed order.
     pub fn of_stream(&self, stream: StreamId) -> impl Iterator<Item = (RunId, &Run)> {
-        self.scan().filter(move |(_, run)| run.stream == stream).map(|(id, run)| (*id, run))
+        let by_stream = self.by_stream.get_or_init(|| {
+            let mut all = FxHashMap::<_, FxHashSet<_>>::default();
+            self.runs.iter().for_each(|(id, run)| _ = all.entry(run.stream).or_default().insert(*id));
+            all
+        });
+        by_stream.get(&stream).into_iter().flatten().map(|id| (*id, self.get(*id)))
+    }
+
+    /// The streams that have gained objects, or may have released some, or have gone. `None` stands for all.
+    pub fn take_changed_references(&self) -> Option<Vec<StreamId>> {
+        self.changed.take()
+    }
+
+    pub(super) fn note_references_changed(&mut self, stream: StreamId) {
+        self.changed.note(stream);
+    }
+
+    pub fn archived_extents(&self) -> u64 {
+        self.archived_extents
     }
 
     pub fn logged_extents(&self) -> u64 {
@@ -190,12 +207,25 @@ impl Runs {
         let (tiered, logged) = Default::default();
         let run = Run { stream, segment, length: 0, tiered, logged, times: TimeIndex::default() };
         self.runs.insert(self.next, run);
+        if let Some(by_stream) = self.by_stream.get_mut() {
+            by_stream.entry(stream).or_default().insert(self.next);
+        }
         self.next
     }
 
     pub(super) fn remove(&mut self, id: RunId) {
         let run = self.runs.remove(&id).expect("a run is removed once");
         self.logged_extents -= run.logged.len() as u64;
+        if let Some(by_stream) = self.by_stream.get_mut()
+            && let Entry::Occupied(mut siblings) = by_stream.entry(run.stream)
+            && siblings.get_mut().remove(&id)
+            && siblings.get().is_empty()
+        {
+            siblings.remove();
+        }
+        if !run.tiered.is_empty() {
+            self.changed.note(run.stream);
+        }
         self.released.get_mut().extend(run.tiered.iter().map(|extent| (run.stream, extent.within)));
     }
 
@@ -288,7 +318,9 @@ impl Runs {
     }
 
     pub(super) fn take_tiered(&mut self, id: RunId) -> Extents<ObjectNumber> {
-        std::mem::take(&mut self.runs.get_mut(&id).expect("a span has a run").tiered)
+        let tiered = std::mem::take(&mut self.runs.get_mut(&id).expect("a span has a run").tiered);
+        self.archived_extents += tiered.len() as u64;
+        tiered
     }
 
     /// Drops the extents that end at or before `start`.
@@ -312,5 +344,8 @@ impl Runs {
             cut(&mut run.logged, length);
             run.length = length;
         });
+        if let Some(run) = self.runs.get(&id) {
+            self.changed.note(run.stream);
+        }
     }
 }

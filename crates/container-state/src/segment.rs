@@ -142,6 +142,7 @@ impl SegmentState {
     pub(super) fn truncate(&mut self, offset: Offset, runs: &mut Runs) {
         self.head = self.head.max(offset.min(self.length));
         self.times.truncate(self.head.0);
+        runs.note_references_changed(self.stream);
         self.archive.retain(|item| item.end() > self.head);
         for span in self.spans.iter().take_while(|span| span.start < self.head) {
             runs.drop_before(span.run, self.head - span.start);
@@ -151,5 +152,6 @@ impl SegmentState {
 
     pub(super) fn delete(self, runs: &mut Runs) {
         self.spans.iter().for_each(|span| runs.remove(span.run));
+        runs.note_references_changed(self.stream);
     }
 }

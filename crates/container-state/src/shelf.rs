@@ -56,6 +56,11 @@ impl TieringQueue {
         self.backlog.front().map(|logged| logged.lsn)
     }
 
+    /// Whether any of the backlog is in this entry or a later one.
+    pub fn reaches(&self, lsn: Lsn) -> bool {
+        self.backlog.back().is_some_and(|logged| logged.lsn >= lsn)
+    }
+
     /// The first of the backlog's entries among `entries`, enough to hold `limit_bytes`, and what they hold. Very
     /// many shadows count as that much, however small they are.
     pub fn next_batch(&self, entries: Range<Lsn>, limit_bytes: u64) -> Option<(Range<Lsn>, u64)> {

@@ -108,7 +108,7 @@ impl State {
         match data {
             Data::InLog => {
                 segment.append(body, &mut self.runs);
-                self.shelves.entry(segment.stream).or_default().note_logged(body, false);
+                self.shelves.note_logged(segment.stream, body, false);
             }
             Data::InObject(extent) => segment.append_tiered(extent, &mut self.runs),
         }
@@ -122,7 +122,7 @@ impl State {
             Data::InLog => {
                 let &Run { stream, length, .. } = self.runs.get(run);
                 self.runs.append(run, body);
-                self.shelves.entry(stream).or_default().note_logged(body, length == 0);
+                self.shelves.note_logged(stream, body, length == 0);
             }
             Data::InObject(extent) => self.runs.append_tiered(run, extent),
         }

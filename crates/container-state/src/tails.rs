@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use anabranch_model::{Lsn, Offset, SegmentId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 
 use crate::tuning::{OUT_OF_TURN_BYTES, SMALL_BYTES};
@@ -35,6 +35,8 @@ pub struct Tails {
     undurable_pull: Option<Lsn>,
     /// What has been read out of turn since a tail last moved.
     out_of_turn_bytes: u64,
+    /// The segments whose tails have moved since this was last cleared.
+    pub moved: FxHashSet<SegmentId>,
 }
 
 #[derive(Default)]
@@ -53,7 +55,13 @@ impl Tails {
             .segments()
             .map(|(id, segment)| (id, Watched { tail: Tail::of(segment), ..Watched::default() }))
             .collect();
-        Self { visible, coming: VecDeque::new(), undurable_pull: None, out_of_turn_bytes: 0 }
+        Self {
+            visible,
+            coming: VecDeque::new(),
+            undurable_pull: None,
+            out_of_turn_bytes: 0,
+            moved: FxHashSet::default(),
+        }
     }
 
     pub fn durable(&self, segment: SegmentId) -> Tail {
@@ -112,6 +120,7 @@ impl Tails {
         watched.tail = tail.max(watched.tail);
         watched.changed.notify_waiters();
         self.out_of_turn_bytes = 0;
+        self.moved.insert(segment);
     }
 
     pub fn wake_all(&self) {

@@ -93,6 +93,11 @@ impl State {
         self.due_for_paging(stream, SMALLEST_PAGE).map(|(_, items)| items.len() as u64 - 1).sum()
     }
 
+    /// Of all segments' archives together. It grows only by [`super::Runs::archived_extents`].
+    pub fn index_items(&self) -> u64 {
+        self.segments.values().map(|segment| segment.archive.len() as u64).sum()
+    }
+
     /// The streams whose indexes must be paged out now. Once all together have more than `limit` items that could be,
     /// these are the largest, down to half of that.
     pub fn streams_to_page(&self, limit: u64) -> Vec<StreamId> {
@@ -120,10 +125,13 @@ impl State {
     }
 
     pub(super) fn note_tiered(&mut self, tiered: &Tiered) {
-        let Some(tiering_queue) = self.shelves.get_mut(&tiered.stream) else { return };
-        tiering_queue.note_tiered(tiered.before);
+        if !self.shelves.contains_key(&tiered.stream) {
+            return;
+        }
+        self.shelves.change(tiered.stream, |queue| queue.note_tiered(tiered.before));
         let Some((object, maker)) = tiered.object else { return };
-        tiering_queue.add_object(object, maker);
+        self.shelves.change(tiered.stream, |queue| queue.add_object(object, maker));
+        self.runs.note_references_changed(tiered.stream);
 
         let mut at = 0;
         for (run, range) in &tiered.runs {
@@ -136,13 +144,13 @@ impl State {
                 replace_with(&mut segment.archive, *page);
             }
         }
-        for segment in self.segments.values_mut().filter(|segment| segment.stream == tiered.stream) {
-            segment.archive_tiered(&mut self.runs);
+        for id in self.segments_by_stream.get(&tiered.stream).into_iter().flatten() {
+            self.segments.get_mut(id).expect("it is its stream's").archive_tiered(&mut self.runs);
         }
     }
 
     /// The oldest entry whose body is still needed.
     pub fn oldest_body(&self) -> Option<Lsn> {
-        self.shelves.values().filter_map(super::TieringQueue::oldest_entry).min()
+        self.shelves.oldest_entry()
     }
 }

@@ -54,6 +54,7 @@ use tokio::sync::{Notify, Semaphore, SetOnce, oneshot, watch};
 pub use self::append::pending::{Answer, Pending, Slot};
 pub use self::beat::Beat;
 pub use self::bulk_scheduler::BulkScheduler;
+pub use self::core::reports::ReportKind;
 use self::core::{Core, News};
 pub use self::flush_timer::FlushTimer;
 use self::inbox::Inbox;
@@ -139,6 +140,7 @@ pub struct Container {
     objects: Arc<read::objects::ObjectReader>,
     read_failures: read::failures::ReadFailures,
     scrubber: scrub::Scrubber,
+    streams_examined: AtomicU64,
     object_check: Mutex<ObjectCheck>,
     /// Whether long-term storage has shown that it has the container's objects.
     may_put: watch::Sender<bool>,
@@ -150,7 +152,7 @@ pub struct Container {
     next_listing: tokio::sync::Mutex<Instant>,
     check_budget: Mutex<CheckBudget>,
     manifest_updates: tiering::manifest::Updates,
-    floors: Mutex<tiering::gc::Floors>,
+    floors: Mutex<tiering::references::Floors>,
     sample: Mutex<tiering::spot_check::Sample>,
     unreadable: Mutex<unreadable::Unreadable>,
     fetches: Fetches,
@@ -180,7 +182,7 @@ impl Container {
             continuity,
         } = context;
         let is_read_only = machine.log().salvage().is_some();
-        let object_check = match is_read_only || !tiering::gc::has_objects(machine.state()) {
+        let object_check = match is_read_only || !tiering::references::has_objects(machine.state()) {
             true => ObjectCheck::NoneKnownMissing,
             false => ObjectCheck::UnderWay,
         };
@@ -224,6 +226,7 @@ impl Container {
             objects: Arc::new(read::objects::ObjectReader::new(&env, storage.clone())),
             read_failures: Default::default(),
             scrubber: scrub::Scrubber::new(env.now()),
+            streams_examined: AtomicU64::new(0),
             object_check: Mutex::new(object_check),
             has_urgent_orders: AtomicBool::new(false),
             may_put: watch::Sender::new(false),
@@ -330,6 +333,13 @@ impl Container {
     /// [inspected](Self::inspect), without a barrier, must ask this in between.
     fn is_halted(&self) -> bool {
         self.core.lock().is_halted()
+    }
+
+    /// Shows whether tiering and collection go through streams that have nothing for them.
+    fn count_streams_examined(&self, streams: usize) {
+        let before = self.streams_examined.fetch_add(streams as u64, std::sync::atomic::Ordering::Relaxed);
+        (before / 100..(before + streams as u64) / 100)
+            .for_each(|_| self.env.count("hundred_streams_examined"));
     }
 
     pub fn inspect<T>(&self, look: impl FnOnce(&State) -> T) -> T {
@@ -440,8 +450,9 @@ impl Container {
         self.core.lock().cannot_roll()
     }
 
-    pub fn report(&self) -> ContainerReport {
-        let stored_bytes = self.inventory.lock().totals();
+    pub fn report(&self, kind: ReportKind) -> ContainerReport {
+        let (segments, is_brief) = self.core.lock().segment_reports(kind);
+        let stored_bytes = if is_brief { None } else { self.inventory.lock().totals() };
         let held_bytes = self.inventory.lock().held_bytes;
         let unreadable = self.unreadable_pieces();
         let core = self.core.lock();
@@ -449,16 +460,12 @@ impl Container {
             container: self.id,
             epoch: self.epoch,
             phase: if core.lacks_quorum() { Phase::WithoutQuorum } else { Phase::Serving },
-            backlog_bytes: core
-                .state()
-                .shelves()
-                .values()
-                .map(anabranch_container_state::TieringQueue::backlog_bytes)
-                .sum(),
+            backlog_bytes: core.state().shelves().backlog_bytes(),
             snapshot_bytes: core.state_bytes(),
             throttled: core.is_throttled(),
             appended: core.appended(),
-            segments: core.segment_reports(),
+            segments,
+            is_brief,
             to_open: core.streams_to_open(),
             stored_bytes,
             held_bytes,

@@ -17,12 +17,15 @@ pub(super) struct Load {
     elected: Option<KeyHash>,
     elected_events: u32,
     hottest_key_share: f32,
+    /// Since the last routine report that was full.
+    pub has_changed: bool,
 }
 
 impl Load {
     pub fn note(&mut self, events: &CheckedEvents, bytes: u32) {
         events.keys.iter().for_each(|key| self.note_event(*key));
         self.bytes += u64::from(bytes);
+        self.has_changed = true;
     }
 
     pub fn note_event(&mut self, key: KeyHash) {

@@ -200,6 +200,8 @@ pub(crate) const LONGEST_COUNTED_UPLOAD: Duration = Duration::from_secs(2);
 pub(crate) const LARGE_EVENT_PATIENCE: Duration = Duration::from_secs(5);
 /// Storage is listed once in this many rounds of collection, for what earlier owners have left there. A listing may be charged for.
 pub(crate) const ROUNDS_PER_LISTING: u32 = 120;
+/// Finding what a stream refers to takes about as long as copying this much, so collection yields after a few hundred.
+pub(crate) const BYTES_PER_STREAM_EXAMINED: u64 = 1 << 10;
 /// S3 lists so many at a time. A listing that takes more requests is made that much less often.
 pub(crate) const OBJECTS_PER_LIST_REQUEST: usize = 1000;
 /// S3 deletes so many at a time. The right to delete is checked again before each such batch.
@@ -241,6 +243,8 @@ pub(crate) const READ_FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
 pub(crate) const READ_FAILURE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Thousands of readers may be failing at once.
 pub(crate) const READ_FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(1);
+/// A container with more segments lists them all in only one report of so many, which is every 17 s with 33,000.
+pub(crate) const IDLE_SEGMENTS_PER_REPORT: usize = 1000;
 /// The hottest key's share is estimated over this many events, which gives it to within a few percent.
 pub(crate) const SAMPLE_EVENTS: u64 = 256;
 

@@ -188,7 +188,7 @@ impl Default for Settings {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            streams: 10_000,
+            streams: 200_000,
             segments: 4096,
             all_segments: 200_000,
             metadata_bytes: 96 << 20,

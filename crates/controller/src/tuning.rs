@@ -164,3 +164,6 @@ pub const LOSS_CHECK_TIMEOUT: Duration = Duration::from_secs(12);
 /// How long a controller sets aside a call or a job that made it panic. Each further try may cost a change of leader, but
 /// the state that met the bug may be gone by then.
 pub const QUARANTINE_TIME: Duration = Duration::from_secs(600);
+
+/// A periodic task takes so many idle streams or segments at a time, which is about a millisecond's work.
+pub const ITEMS_PER_TURN: usize = 2000;

@@ -17,5 +17,5 @@ pub use etcd::Etcd;
 pub use known_bug::known_bug;
 pub use node::{Flags, Launcher, Node, Role};
 pub use port::Port;
-pub use process::Process;
+pub use process::{Process, cpu_time};
 pub use wait::wait_for;

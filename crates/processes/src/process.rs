@@ -126,3 +126,12 @@ impl Drop for Process {
         self.kill().ok();
     }
 }
+
+/// What all of a process's threads have used so far. (On Linux only.)
+pub fn cpu_time(process_id: u32) -> Result<std::time::Duration> {
+    const TICK_MS: u64 = 10;
+    let stat = std::fs::read_to_string(format!("/proc/{process_id}/stat"))?;
+    let after_name = stat.rsplit_once(')').context("a process has no name")?.1;
+    let ticks: Result<u64, _> = after_name.split_whitespace().skip(11).take(2).map(str::parse::<u64>).sum();
+    Ok(std::time::Duration::from_millis(ticks? * TICK_MS))
+}

@@ -138,6 +138,15 @@ async fn read_start(storage: &dyn LongTerm, (name, listed_bytes): &Listed) -> Re
 
 /// A container's objects and their sizes, in the order of their names.
 pub async fn list_objects(storage: &dyn LongTerm, container: ContainerId) -> Result<Vec<Listed>> {
-    let listing = storage.list(&ObjectName::folder(container)).await?.into_iter();
+    list_objects_under(storage, container, &ObjectName::folder(container)).await
+}
+
+/// The same, for those whose names begin with `prefix`.
+pub async fn list_objects_under(
+    storage: &dyn LongTerm,
+    container: ContainerId,
+    prefix: &str,
+) -> Result<Vec<Listed>> {
+    let listing = storage.list(prefix).await?.into_iter();
     Ok(listing.filter_map(|(name, bytes)| Some((ObjectName::parse(container, &name)?, bytes))).collect())
 }

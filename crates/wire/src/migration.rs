@@ -38,6 +38,8 @@ fn changes() -> Changes {
     Changes::since(include_str!("../../../formats/released/protocol-20.schema"))
         .added("ContainerReport", "scrub")
         .dispensable("ContainerReport", "scrub")
+        .added("ContainerReport", "is_brief")
+        .dispensable("ContainerReport", "is_brief")
         .added("LogServerStatus", "scrub")
         .dispensable("LogServerStatus", "scrub")
         .added("GetPending", "wait")

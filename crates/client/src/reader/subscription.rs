@@ -14,7 +14,7 @@ use anabranch_wire::rpc::Replies;
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 use super::StoredEvent;
 use super::allowance::{Allowance, keep_in};
@@ -103,10 +103,20 @@ impl Subscription {
     pub async fn run(self) {
         let (hosts, failing_since) = (self.hosts.clone(), Mutex::new(None));
         let has_waited_since = |cutoff| failing_since.lock().is_some_and(|since| since <= cutoff);
-        hosts.waits.watch(Awaited::Reads, has_waited_since, self.follow_to_the_end(&failing_since)).await;
+        // It needs a timer, which a reader that has never failed is spared.
+        let has_failed = Notify::new();
+        let report = async {
+            has_failed.notified().await;
+            hosts.waits.watch(Awaited::Reads, has_waited_since, std::future::pending::<Infallible>()).await
+        };
+        tokio::select! {
+            biased;
+            () = self.follow_to_the_end(&failing_since, &has_failed) => {}
+            never = report => match never {},
+        }
     }
 
-    async fn follow_to_the_end(mut self, failing_since: &Mutex<Option<Instant>>) {
+    async fn follow_to_the_end(mut self, failing_since: &Mutex<Option<Instant>>, has_failed: &Notify) {
         let hosts = self.hosts.clone();
         let mut retries = hosts.retries_for(Purpose::Resubscription(self.leg.from.segment.container));
         loop {
@@ -136,6 +146,7 @@ impl Subscription {
                         retries.start_afresh();
                     } else {
                         failing_since.lock().get_or_insert(hosts.env.now());
+                        has_failed.notify_one();
                     }
                     retries.pause(&error).await;
                 }

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, ContainerId, Error, Result};
+use anabranch_wire::rpc::Duty;
+use futures::future::OptionFuture;
 
 use super::budget::{Priority, Purpose};
 use super::health::Circuit;
@@ -87,14 +89,20 @@ impl Hosts {
         sent: Instant,
         reply: impl Future<Output = T>,
     ) -> Result<T> {
-        let reply = async {
-            tokio::select! {
-                biased;
-                reply = reply => reply,
-                never = self.keep_checking(route, wait, sent) => match never {},
-            }
+        let watch = async {
+            let duty = if route.direct { Duty::WatchOwners } else { Duty::WatchRoutes };
+            let _duty =
+                OptionFuture::from(matches!(wait, Wait::Expected(_)).then(|| route.peer.take_duty(duty)))
+                    .await;
+            self.keep_watching(route.interest(sent)).await
         };
-        self.unless_moved(route.interest(sent), |state| route.is_in_vain(state), reply).await
+        tokio::select! {
+            biased;
+            reply = reply => Ok(reply),
+            never = self.keep_checking(route, wait, sent) => match never {},
+            moved = self.until_routes_show(|state| route.is_in_vain(state)) => Err(moved),
+            never = watch => match never {},
+        }
     }
 
     /// For an append that has failed, in a call that was answered. Being throttled says nothing against a route.

@@ -5,14 +5,14 @@
 //! that. It is also how a client without datagrams tells a frozen gateway from a slow store.
 //!
 //! A connection is pinged only for a reason: a reply or a heartbeat is overdue, or a reply has arrived only in part.
-//! An idle wait causes none.
+//! An idle wait causes none, and of all such waits on a connection only one looks for a reason.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_wire::calls::events::WatchRoutes;
-use anabranch_wire::rpc::Peer;
+use anabranch_wire::rpc::{Duty, Peer};
 
 use super::budget::{Priority, Purpose, jittered};
 use super::watches::{Connect, Interest};
@@ -33,7 +33,11 @@ impl Hosts {
             Wait::Expected(usual) => Some(sent + usual + SLOW_PING),
             Wait::Deferred(_) => None,
         };
+        let mut duty = None;
         loop {
+            if matches!(wait, Wait::Expected(_)) && due.is_none() && duty.is_none() {
+                duty = Some(route.peer.take_duty(Duty::CheckConnection).await);
+            }
             let (peer, now) = (&route.peer, self.env.now());
             let longest_pause = {
                 let health = &self.state.lock().health;

@@ -90,7 +90,8 @@ impl Waits {
             } else {
                 waiter = None;
             }
-            self.env.sleep_roughly(PROBE_INTERVAL).await;
+            let is_waiting = has_waited_since(self.env.now());
+            self.env.sleep_roughly(if is_waiting { PROBE_INTERVAL } else { LONG_WAIT }).await;
         }
     }
 }

@@ -62,9 +62,13 @@ impl ObjectName {
         format!("container-{container}/")
     }
 
+    pub fn stream_folder(container: ContainerId, stream: StreamId) -> String {
+        format!("{}stream-{stream}/", Self::folder(container))
+    }
+
     /// All of the name but its maker.
     pub fn stem(container: ContainerId, (stream, number): ObjectId) -> String {
-        format!("{}stream-{stream}/{:012}-", Self::folder(container), number.0)
+        format!("{}{:012}-", Self::stream_folder(container, stream), number.0)
     }
 
     pub fn id(&self) -> ObjectId {

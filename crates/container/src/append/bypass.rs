@@ -112,6 +112,13 @@ impl Bypass {
         self.parties.contains_key(&party)
     }
 
+    /// Those for which anything is held.
+    pub fn streams(&self) -> impl Iterator<Item = StreamId> {
+        let first_from =
+            |stream| self.parties.range(parties_of(stream).start..).next().map(|(party, _)| party.0);
+        std::iter::successors(first_from(StreamId(0)), move |stream| first_from(stream.next()))
+    }
+
     /// The participants whose appends should be in an upload by now, and of which none is.
     pub fn passed_over(&self, now: Instant) -> Vec<Party> {
         let is_passed_over = |(party, Appends { all, waiting }): &(&Party, &Appends)| {

@@ -5,6 +5,7 @@
 
 mod bypassing;
 mod capacity;
+pub mod reports;
 #[cfg(test)]
 mod tests;
 
@@ -20,7 +21,7 @@ use anabranch_model::{
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::{Append, Outcome, Source};
-use anabranch_wire::calls::orders::{Appended, SegmentReport};
+use anabranch_wire::calls::orders::Appended;
 use anabranch_wire::voucher::{Voucher, VoucherKey};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -67,6 +68,7 @@ pub(super) struct Core {
     pub tails: Tails,
     loads: FxHashMap<SegmentId, Load>,
     ended_loads: Appended,
+    brief_reports_left: usize,
     gathering: GroupCommit,
     /// The driver will look at the open batch by then, without being told.
     driver_wakes_by: Option<Instant>,
@@ -136,6 +138,7 @@ impl Core {
             tails: Tails::new(machine.state()),
             loads: FxHashMap::default(),
             ended_loads: Appended::default(),
+            brief_reports_left: 0,
             gathering: GroupCommit::new(env, beat),
             driver_wakes_by: None,
             oldest_body: machine.state().oldest_body().unwrap_or(machine.durable()),
@@ -200,12 +203,6 @@ impl Core {
 
     pub fn bytes_allowed_in(&self, time: Duration) -> u64 {
         self.throttle.bytes_per_s().map_or(u64::MAX, |rate| (rate * time.as_secs_f64()) as u64)
-    }
-
-    pub fn segment_reports(&self) -> Vec<SegmentReport> {
-        let open = self.state().segments().filter(|(_, segment)| !segment.is_sealed());
-        open.map(|(id, segment)| self.loads.get(&id).unwrap_or(&Load::default()).report(id, segment.length))
-            .collect()
     }
 
     pub fn streams_to_open(&self) -> Vec<StreamId> {

@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anabranch_container_state::object::ObjectName;
 use anabranch_container_state::{Acceptance, Provenance, Record, Series, State};
 use anabranch_ledger::SpaceClass;
-use anabranch_model::{Error, Lsn, Result};
-use anabranch_storage_guard::sizes::{Listed, header_if_whole, list_objects};
+use anabranch_model::{Error, Lsn, Result, StreamId};
+use anabranch_storage_guard::sizes::{Listed, header_if_whole, list_objects, list_objects_under};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
@@ -49,7 +49,10 @@ impl ForeignObjects {
         let mut listed = list_objects(&*container.storage, container.id).await?;
         let mut foreign = Vec::new();
         if container.settings.looks_for_copies {
-            foreign = self.examine(container, container.inspect(|state| suspects(state, &listed))).await?;
+            let all = container.inspect(|state| suspects(state, &listed));
+            let lasts = BTreeSet::from_iter(all.values().filter_map(|it| Some(it.objects.last()?.0)));
+            self.cleared.lock().retain(|it| lasts.contains(it));
+            foreign = self.examine(container, all).await?;
         }
         // A later owner's objects look the same, until the log shows that there is no such owner.
         if !foreign.is_empty() && self.found.borrow().is_none() {
@@ -76,14 +79,35 @@ impl ForeignObjects {
         Ok(listed)
     }
 
+    /// The objects of one stream that is gone. `None` unless all are this history's, which [`Self::list_own`] then settles.
+    pub async fn list_if_all_own(
+        &self,
+        container: &Container,
+        stream: StreamId,
+    ) -> Result<Option<Vec<ObjectName>>> {
+        let listed = list_objects_under(
+            &*container.storage,
+            container.id,
+            &ObjectName::stream_folder(container.id, stream),
+        )
+        .await?;
+        let (are_known, all) = container.inspect(|state| {
+            let is_known = |(name, _): &Listed| {
+                matches!(state.makers().provenance(name.maker), Provenance::Known { .. })
+                    && !state.makers().is_accepted(name.series(), name.number)
+            };
+            (listed.iter().all(is_known), suspects(state, &listed))
+        });
+        let are_own = are_known && self.examine(container, all).await?.is_empty();
+        Ok(are_own.then(|| listed.into_iter().map(|(name, _)| name).collect()))
+    }
+
     /// Gives the first object of each series that is foreign.
     async fn examine(
         &self,
         container: &Container,
         all: BTreeMap<Series, Suspects>,
     ) -> Result<Vec<ObjectName>> {
-        let lasts = BTreeSet::from_iter(all.values().filter_map(|it| Some(it.objects.last()?.0)));
-        self.cleared.lock().retain(|it| lasts.contains(it));
         let examine = async |Suspects { objects, end }: Suspects| {
             // Positions never fall within a series, so its last whole object speaks for it.
             for object in objects.iter().rev() {

@@ -7,6 +7,8 @@
 //! A copy of the cluster would find the original's objects unreferenced too. So garbage from before the cluster's last
 //! break is *held* until an operator claims the storage (`own_makers`).
 //!
+//! A round looks only at the streams that have changed since the last, unless it is one of the few that list the storage.
+//!
 //! An index page that cannot be read, or an object that cannot be deleted, is reported and holds back nothing else.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,19 +17,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anabranch_container_state::object::ObjectName;
-use anabranch_container_state::object_set::ObjectSet;
-use anabranch_container_state::{Archived, DETOURS, ObjectNumber, PageRef, Record, State};
+use anabranch_container_state::object_set::{ObjectId, ObjectSet};
+use anabranch_container_state::{ObjectNumber, Record, State};
 use anabranch_ledger::{ReserveBackoff, SpaceClass};
-use anabranch_model::{Offset, OwnerEpoch, Result, StreamId};
+use anabranch_model::{OwnerEpoch, Result, StreamId};
 use anabranch_storage_guard::sizes::Listed;
 
 use super::foreign::pending_acceptance;
 use super::holes::Holes;
 use super::object_check::unlisted;
+use super::references::References;
 use crate::Container;
 use crate::tuning::{
-    LONGEST_SEARCH_FOR_HOLES, OBJECTS_PER_DELETION, OBJECTS_PER_LIST_REQUEST, PUT_OFF_SHOWN_AFTER,
-    ROUNDS_PER_LISTING, UNUSED_MAKERS_KEPT,
+    BYTES_PER_STREAM_EXAMINED, LONGEST_SEARCH_FOR_HOLES, OBJECTS_PER_DELETION, OBJECTS_PER_LIST_REQUEST,
+    PUT_OFF_SHOWN_AFTER, ROUNDS_PER_LISTING, UNUSED_MAKERS_KEPT,
 };
 
 const PUT_OFF: &str = "no leader can tell whether the cluster has had a break; start the log servers that are down, \
@@ -36,7 +39,9 @@ const PUT_OFF: &str = "no leader can tell whether the cluster has had a break; s
 pub async fn collect(container: Arc<Container>) {
     let mut collector = Collector {
         container: &container,
-        unused: BTreeMap::new(),
+        streams: BTreeMap::new(),
+        unsettled: BTreeMap::new(),
+        removals: 0,
         rounds_until_listing: 0,
         has_put_off: false,
         unbroken_since: None,
@@ -61,15 +66,17 @@ pub async fn collect(container: Arc<Container>) {
             tracing::warn!(container = %container.id, %error, "cannot collect objects yet");
             container.env.count("collection_failed");
         }
-        (0..container.inspect(|state| state.runs().take_scans()))
-            .for_each(|_| container.env.count("runs_scanned"));
     }
 }
 
 struct Collector<'a> {
     container: &'a Container,
     /// As of the last round, which has deleted them.
-    unused: Unused,
+    streams: BTreeMap<StreamId, Usage>,
+    /// The streams to look at again though they may not change, each with its released objects that pages may still hide.
+    unsettled: BTreeMap<StreamId, BTreeSet<ObjectNumber>>,
+    /// How many streams had been deleted when the last round began.
+    removals: u64,
     rounds_until_listing: u32,
     /// It has left garbage, since the storage might have been another cluster's, or there was no leader.
     has_put_off: bool,
@@ -80,11 +87,18 @@ struct Collector<'a> {
     follows_urgent_orders: bool,
 }
 
-/// For every stream, the numbers of the objects that have been recorded and that nothing refers to, in order.
-type Unused = BTreeMap<StreamId, Vec<Range<u64>>>;
+/// Of a stream that has had objects.
+struct Usage {
+    in_use: Vec<Range<u64>>,
+    /// The numbers of the objects that have been recorded and that nothing refers to. Both are in order.
+    unused: Vec<Range<u64>>,
+}
 
-fn set_of(unused: &Unused) -> ObjectSet {
-    unused.iter().flat_map(|(&stream, ranges)| ranges.iter().map(move |it| (stream, it.clone()))).collect()
+/// What has happened since the last round.
+#[derive(Default)]
+struct News {
+    released: Vec<(StreamId, Range<u64>)>,
+    lost_streams: Vec<StreamId>,
 }
 
 /// What `ranges`, which are in order, leave of `whole`.
@@ -101,45 +115,21 @@ impl Collector<'_> {
         let container = self.container;
         self.hurry_for_operator();
         self.follows_urgent_orders = container.has_urgent_orders.swap(false, Relaxed);
-        let (mut unused, mut in_use) = (Unused::new(), Vec::new());
-        let recording = container.recording.lock().await;
-        let (mut holes, all) = container.inspect(|state| (Holes::of(state), References::find(state, true)));
-        drop(recording);
-        for (stream, mut references) in all {
-            container.open_pages_of(stream, &mut references).await.ok();
-            if !references.spanning_pages.is_empty() {
-                container
-                    .env
-                    .timeout(LONGEST_SEARCH_FOR_HOLES, container.open_spanning_pages(stream, &mut references))
-                    .await;
-            }
-            if let Some(spans) = references.take_spans() {
-                holes.record_new(container, stream, spans, references.next, &mut references.holes);
-            }
-            let used = references.in_use();
-            unused.insert(stream, gaps(0..references.next.0, &used).collect());
-            in_use.extend(used.into_iter().map(|numbers| (stream, numbers)));
-        }
-        container.floors.lock().retain(|stream, _| unused.contains_key(stream));
-        let in_use = ObjectSet::from_iter(in_use);
-        container.sample.lock().note_in_use(&in_use, &set_of(&unused));
+        let News { released, lost_streams } = self.review_streams().await;
         container.check_new_objects().await;
-        // A put may end after its stream's other objects have been deleted.
-        let lost_a_stream =
-            self.unused.keys().chain(container.inventory.lock().streams()).any(|it| !unused.contains_key(it));
         let (permission, since) = (container.require_own_storage(), container.makers.unbroken_since());
         let is_released = since.is_some() && std::mem::replace(&mut self.unbroken_since, since) > since;
         let may_catch_up = permission.is_ok() && since.is_some() && std::mem::take(&mut self.has_put_off);
-        if lost_a_stream || is_released || may_catch_up || pending_acceptance(container).is_some() {
+        if is_released || may_catch_up || pending_acceptance(container).is_some() {
             self.rounds_until_listing = 0;
         }
-        let garbage = match self.rounds_until_listing {
-            0 => self.list_garbage(&in_use, &set_of(&unused)).await?,
-            _ => self.new_garbage(&unused),
+        let garbage = match self.garbage_of(lost_streams).await {
+            Some(lost) => [lost, self.new_garbage(released)].concat(),
+            None => {
+                self.rounds_until_listing = 0;
+                self.list_garbage().await?
+            }
         };
-        if std::mem::replace(&mut self.unused, unused) != self.unused {
-            container.manifest_updates.ask();
-        }
         let permission = container.require_own_storage();
         let is_settled = since.is_some() && since == container.makers.unbroken_since();
         self.has_put_off |= !is_settled && container.inventory.lock().held_bytes > 0;
@@ -151,12 +141,111 @@ impl Collector<'_> {
         self.delete(garbage).await.inspect_err(|_| self.rounds_until_listing = 0)
     }
 
-    /// All the garbage that is not held. This also brings the inventory up to date.
-    async fn list_garbage(&mut self, in_use: &ObjectSet, unused: &ObjectSet) -> Result<Vec<ObjectName>> {
+    async fn review_streams(&mut self) -> News {
+        let (container, mut wanted) = (self.container, std::mem::take(&mut self.unsettled));
+        // A put may end after its stream's other objects have been deleted.
+        let uploaded = container.inventory.lock().take_uploaded();
+        container.inspect(|state| {
+            let changed = state.runs().take_changed_references();
+            let all = (changed.is_none() || self.rounds_until_listing == 0)
+                .then(|| state.shelves().keys().chain(self.streams.keys()).copied());
+            let streams = changed.into_iter().flatten().chain(uploaded).chain(all.into_iter().flatten());
+            streams.for_each(|stream| _ = wanted.entry(stream).or_default());
+            for (stream, object) in state.runs().take_released() {
+                wanted.entry(stream).or_default().insert(object);
+            }
+            self.removals = state.shelves().removals();
+        });
+        let mut news = News::default();
+        if wanted.is_empty() {
+            return news;
+        }
+        container.count_streams_examined(wanted.len());
+        let mut holes = container.inspect(Holes::of);
+        for (stream, released) in wanted {
+            container.bulk_scheduler.wait(BYTES_PER_STREAM_EXAMINED).await;
+            let recording = container.recording.lock().await;
+            let references = container.inspect(|state| References::find(state, stream, Some(released)));
+            drop(recording);
+            let Some(references) = references else {
+                container.floors.lock().remove(&stream);
+                self.streams.remove(&stream);
+                news.lost_streams.push(stream);
+                continue;
+            };
+            if references.next.0 > 0 {
+                let usage = self.usage(stream, references, &mut holes).await;
+                let deleted = self.streams.get(&stream).map_or(&[][..], |it| &it.unused);
+                let released = usage.unused.iter().flat_map(|it| gaps(it.clone(), deleted));
+                news.released.extend(released.map(|numbers| (stream, numbers)));
+                self.streams.insert(stream, usage);
+            }
+        }
+        let is_unused = |(stream, number): &ObjectId| {
+            self.streams.get(stream).is_some_and(|it| it.unused.iter().any(|range| range.contains(&number.0)))
+        };
+        container.sample.lock().note_in_use(self.ranges(|it| &it.in_use), is_unused);
+        if !news.released.is_empty() || !news.lost_streams.is_empty() {
+            container.manifest_updates.ask();
+        }
+        news
+    }
+
+    async fn usage(&mut self, stream: StreamId, mut references: References, holes: &mut Holes) -> Usage {
         let container = self.container;
+        container.open_pages_of(stream, &mut references).await.ok();
+        if !references.spanning_pages.is_empty() {
+            let search = container.open_spanning_pages(stream, &mut references);
+            container.env.timeout(LONGEST_SEARCH_FOR_HOLES, search).await;
+        }
+        let is_hidden = references.spanning_pages.iter().any(|page| references.spans_released(page));
+        let is_recorded = references.take_spans().is_none_or(|spans| {
+            holes.record_new(container, stream, spans, references.next, &mut references.holes)
+        });
+        let in_use = references.in_use();
+        if is_hidden || !is_recorded || references.has_unread_page {
+            self.unsettled.insert(stream, references.released);
+        }
+        Usage { unused: gaps(0..references.next.0, &in_use).collect(), in_use }
+    }
+
+    fn ranges(
+        &self,
+        which: fn(&Usage) -> &Vec<Range<u64>>,
+    ) -> impl Iterator<Item = (StreamId, Range<u64>)> + Clone {
+        self.streams
+            .iter()
+            .flat_map(move |(&stream, it)| which(it).iter().map(move |it| (stream, it.clone())))
+    }
+
+    /// The objects of deleted streams, from listings of their own folders. `None` if all the container's objects are to be
+    /// listed: because that is due or no dearer, or because these need more than deleting.
+    async fn garbage_of(&self, streams: Vec<StreamId>) -> Option<Vec<ObjectName>> {
+        let container = self.container;
+        let others = || self.ranges(|it| &it.in_use).map(|(_, it)| it.end - it.start).sum::<u64>() as usize;
+        if self.rounds_until_listing == 0
+            || (!streams.is_empty() && streams.len() * OBJECTS_PER_LIST_REQUEST > others())
+        {
+            return None;
+        }
+        // First, so that an upload which these listings miss is noticed again.
+        streams.iter().for_each(|stream| container.inventory.lock().forget(*stream));
+        let mut garbage = Vec::new();
+        for stream in streams {
+            garbage.extend(container.foreign.list_if_all_own(container, stream).await.ok()??);
+        }
+        container.inspect(|state| !garbage.iter().any(|name| self.is_held(state, name))).then_some(garbage)
+    }
+
+    /// All the garbage that is not held. This also brings the inventory up to date.
+    async fn list_garbage(&mut self) -> Result<Vec<ObjectName>> {
+        let container = self.container;
+        let (in_use, unused) =
+            (&self.ranges(|it| &it.in_use).collect(), &self.ranges(|it| &it.unused).collect());
         let next_objects = |state: &State| {
             BTreeMap::from_iter(state.shelves().iter().map(|(&stream, queue)| (stream, queue.next_object())))
         };
+        container.env.count("all_objects_collected");
         let before = container.inspect(next_objects);
         let listed = container.foreign.list_own(container).await?;
         self.rounds_until_listing = ROUNDS_PER_LISTING * (1 + listed.len() / OBJECTS_PER_LIST_REQUEST) as u32;
@@ -180,9 +269,13 @@ impl Collector<'_> {
     }
 
     /// What has become garbage since the last round, and is not held.
-    fn new_garbage(&mut self, unused: &Unused) -> Vec<ObjectName> {
+    fn new_garbage(&mut self, released: Vec<(StreamId, Range<u64>)>) -> Vec<ObjectName> {
         let (held, garbage): (Vec<_>, _) = self.container.inspect(|state| {
-            self.released(state, unused).into_iter().partition(|name| self.is_held(state, name))
+            let name = |(stream, number)| self.container.object_name(state, stream, number).ok();
+            ObjectSet::from_iter(released)
+                .objects()
+                .filter_map(name)
+                .partition(|name| self.is_held(state, name))
         });
         let is_counted = held.into_iter().all(|name| self.container.inventory.lock().record_held(name));
         self.rounds_until_listing = if is_counted { self.rounds_until_listing - 1 } else { 0 };
@@ -207,7 +300,7 @@ impl Collector<'_> {
 
     /// A stream's deletion, or a claim of the storage, frees storage at once even on a full log.
     fn hurry_for_operator(&mut self) {
-        let lacks_a_stream = |state: &State| self.unused.keys().any(|it| !state.shelves().contains_key(it));
+        let lacks_a_stream = |state: &State| state.shelves().removals() > self.removals;
         let since = self.container.makers.unbroken_since();
         if self.container.inspect(lacks_a_stream) || (since.is_some() && since < self.unbroken_since) {
             self.reserve.reset();
@@ -261,16 +354,6 @@ impl Collector<'_> {
         outcome
     }
 
-    /// The objects that have become unused since the last round.
-    fn released(&self, state: &State, unused: &Unused) -> Vec<ObjectName> {
-        let ranges = unused.iter().flat_map(|(&stream, ranges)| {
-            let deleted = self.unused.get(&stream).map_or(&[][..], Vec::as_slice);
-            ranges.iter().flat_map(|it| gaps(it.clone(), deleted)).map(move |it| (stream, it))
-        });
-        let name = |(stream, number)| self.container.object_name(state, stream, number).ok();
-        ObjectSet::from_iter(ranges).objects().filter_map(name).collect()
-    }
-
     /// For an object whose maker the log knows.
     fn is_garbage(&self, state: &State, unused: &ObjectSet, name: &ObjectName) -> bool {
         match name.is_recorded(state) {
@@ -278,184 +361,6 @@ impl Collector<'_> {
             false if !state.shelves().contains_key(&name.stream) => true,
             // An upload of this owner's may be about to count. An earlier owner's never will.
             false => name.maker.number < self.container.makers.first,
-        }
-    }
-}
-
-/// Where each stream's objects begin, as its pages have shown. Only they tell once retention has cut into one.
-pub(crate) type Floors = BTreeMap<StreamId, Floor>;
-
-pub(crate) struct Floor {
-    /// No earlier owner has deleted this one or any later.
-    referred_to: ObjectNumber,
-    /// Nor has this owner.
-    kept: ObjectNumber,
-}
-
-impl Container {
-    /// The objects that no owner can have deleted, as far as the pages that have been opened show.
-    pub(crate) fn surely_in_use(&self) -> ObjectSet {
-        let all = self.inspect(References::of_every_stream);
-        let floors = self.floors.lock();
-        let in_use = |(stream, mut it): (StreamId, References)| {
-            if let Some(floor) = floors.get(&stream).filter(|_| !it.cut_pages.is_empty()) {
-                it.oldest = it.oldest.min(floor.referred_to.max(floor.kept));
-            }
-            it.in_use().into_iter().map(move |numbers| (stream, numbers))
-        };
-        all.into_iter().flat_map(in_use).collect()
-    }
-
-    pub(crate) fn has_cut_pages(&self) -> bool {
-        self.inspect(References::of_every_stream).values().any(|it| !it.cut_pages.is_empty())
-    }
-
-    /// Makes [`Container::surely_in_use`] complete, but for what lies behind pages that are damaged or missing.
-    pub(crate) async fn open_cut_pages(&self, on_progress: &(impl Fn() + Sync)) -> Result<()> {
-        let mut outcome = Ok(());
-        for (stream, mut references) in self.inspect(References::of_every_stream) {
-            on_progress();
-            outcome = outcome.and(self.open_pages_of(stream, &mut references).await);
-        }
-        outcome
-    }
-
-    /// Opens the pages that span a released object, for as long as nothing is known to refer to that.
-    async fn open_spanning_pages(&self, stream: StreamId, references: &mut References) {
-        while let Some(index) = references.spanning_pages.iter().rposition(|it| references.spans_released(it))
-            && let Ok(items) = self.page(stream, references.spanning_pages[index]).await
-        {
-            references.spanning_pages.swap_remove(index);
-            references.note(&items, Offset(0));
-        }
-    }
-
-    /// A page that cannot be read keeps all that it ever referred to. It is a failure if another try may read it.
-    async fn open_pages_of(&self, stream: StreamId, references: &mut References) -> Result<()> {
-        let (mut outcome, mut perhaps) = (Ok(()), references.next);
-        while let Some((page, head)) = references.cut_pages.pop() {
-            match self.page(stream, page).await {
-                Ok(items) => references.note(&items, head),
-                Err(_) if self.inspect(|state| !state.shelves().contains_key(&stream)) => {
-                    (references.oldest, references.spans) = (ObjectNumber(0), None);
-                    return Ok(());
-                }
-                Err(error) => {
-                    tracing::warn!(container = %self.id, %stream, %error, "keeping old objects, since an index page cannot be read");
-                    self.env.count("index_page_unreadable");
-                    perhaps = perhaps.min(page.oldest);
-                    references.note_span(page.oldest, page.object);
-                    if !error.is_refusal() {
-                        outcome = Err(error);
-                    }
-                }
-            }
-        }
-        let (referred_to, kept) = (references.oldest, references.oldest.min(perhaps));
-        references.oldest = kept;
-        let mut floors = self.floors.lock();
-        let floor = floors.entry(stream).or_insert(Floor { referred_to, kept });
-        *floor = Floor { referred_to: floor.referred_to.min(referred_to), kept: floor.kept.max(kept) };
-        outcome
-    }
-}
-
-pub(crate) fn has_objects(state: &State) -> bool {
-    References::of_every_stream(state).values().flat_map(References::in_use).any(|it| !it.is_empty())
-}
-
-/// What one stream refers to, as far as is known without opening pages.
-struct References {
-    /// Retention frees a stream's oldest events first, so all from this one up to `next` count as in use, but for the `holes`.
-    oldest: ObjectNumber,
-    next: ObjectNumber,
-    holes: Vec<Range<u64>>,
-    /// All that may be referred to, in no order. Only a search for new holes needs these.
-    spans: Option<Vec<Range<u64>>>,
-    /// The objects of runs that have just been removed, less those that something is known to refer to.
-    released: BTreeSet<ObjectNumber>,
-    /// Whole pages that span one of those. `spans` leaves out what they refer to.
-    spanning_pages: Vec<PageRef>,
-    /// Detours end in any order, and are in no index. So each of their objects is kept only for its own sake.
-    of_detours: BTreeSet<ObjectNumber>,
-    /// Those that are partly truncated, each with its segment's head. They must be opened, or they would keep all that
-    /// they ever referred to.
-    cut_pages: Vec<(PageRef, Offset)>,
-}
-
-impl References {
-    fn of_every_stream(state: &State) -> BTreeMap<StreamId, Self> {
-        Self::find(state, false)
-    }
-
-    /// In one pass, since a client can give a container both many streams and many runs.
-    fn find(state: &State, wants_spans: bool) -> BTreeMap<StreamId, Self> {
-        let mut all = BTreeMap::from_iter(state.shelves().iter().map(|(&stream, tiering_queue)| {
-            let (next, holes) = (tiering_queue.next_object(), tiering_queue.holes.clone());
-            let (of_detours, cut_pages, released, spanning_pages) = Default::default();
-            let spans = (wants_spans && stream != DETOURS).then(Vec::new);
-            (
-                stream,
-                Self { oldest: next, next, holes, spans, released, spanning_pages, of_detours, cut_pages },
-            )
-        }));
-        if wants_spans {
-            for (stream, object) in state.runs().take_released() {
-                all.entry(stream).and_modify(|it| _ = it.released.insert(object));
-            }
-        }
-        for segment in state.segments_with_hidden() {
-            all.entry(segment.stream).and_modify(|it| it.note(&segment.archive, segment.head));
-        }
-        for run in state.runs().all() {
-            let (Some(it), Some(first)) = (all.get_mut(&run.stream), run.tiered.first()) else { continue };
-            match run.stream {
-                DETOURS => it.of_detours.extend(run.tiered.iter().map(|extent| extent.within)),
-                _ => it.oldest = it.oldest.min(first.within),
-            }
-            if wants_spans {
-                run.tiered.iter().for_each(|extent| it.note_span(extent.within, extent.within));
-            }
-        }
-        all
-    }
-
-    /// In order.
-    fn in_use(&self) -> Vec<Range<u64>> {
-        let older = self.of_detours.range(..self.oldest).map(|it| it.0..it.0 + 1);
-        older.chain(gaps(self.oldest.0..self.next.0, &self.holes)).collect()
-    }
-
-    fn spans_released(&self, page: &PageRef) -> bool {
-        self.released.range(page.oldest..).next().is_some_and(|it| *it < page.object)
-    }
-
-    /// A page that has not been opened may refer to all that it spans.
-    fn take_spans(&mut self) -> Option<Vec<Range<u64>>> {
-        std::mem::take(&mut self.spanning_pages)
-            .into_iter()
-            .for_each(|it| self.note_span(it.oldest, it.object));
-        self.spans.take()
-    }
-
-    fn note_span(&mut self, ObjectNumber(first): ObjectNumber, ObjectNumber(last): ObjectNumber) {
-        let Some(spans) = &mut self.spans else { return };
-        match spans.last_mut().filter(|it| (it.start..=it.end).contains(&first)) {
-            Some(span) => span.end = span.end.max(last + 1),
-            None => spans.push(first..last + 1),
-        }
-    }
-
-    fn note(&mut self, items: &[Archived], head: Offset) {
-        for item in items.iter().filter(|item| item.end() > head) {
-            let cut_page = item.page().filter(|_| item.start < head);
-            let oldest = cut_page.map_or(item.oldest_object(), |page| page.object);
-            self.oldest = self.oldest.min(oldest);
-            self.released.remove(&item.newest_object());
-            let spanning = item.page().filter(|page| cut_page.is_none() && self.spans_released(page));
-            self.note_span(spanning.map_or(oldest, |page| page.object), item.newest_object());
-            self.spanning_pages.extend(spanning);
-            self.cut_pages.extend(cut_page.map(|page| (page, head)));
         }
     }
 }

@@ -24,7 +24,7 @@ impl Holes {
         Self { count: state.shelves().values().map(|it| it.holes.len()).sum() }
     }
 
-    /// `spans` cover all that is referred to among the objects before `next`.
+    /// `spans` cover all that is referred to among the objects before `next`. Tells whether nothing is left to record.
     pub fn record_new(
         &mut self,
         container: &Container,
@@ -32,14 +32,13 @@ impl Holes {
         spans: Vec<Range<u64>>,
         next: ObjectNumber,
         known: &mut Vec<Range<u64>>,
-    ) {
-        if let Some(holes) = self.with_new(known, spans, next)
-            && let Ok(mut core) = container.serving()
-        {
-            known.clone_from(&holes);
-            core.propose(Record::Holes { stream, holes }, SpaceClass::Control);
-            container.work.notify_one();
-        }
+    ) -> bool {
+        let Some(holes) = self.with_new(known, spans, next) else { return true };
+        let Ok(mut core) = container.serving() else { return false };
+        known.clone_from(&holes);
+        core.propose(Record::Holes { stream, holes }, SpaceClass::Control);
+        container.work.notify_one();
+        true
     }
 
     /// All before the oldest object in use becomes one hole, so that those which retention has passed are forgotten.

@@ -3,7 +3,7 @@
 //! None of it is in the log. An owner learns it from listings of the storage, and between those from its own uploads
 //! and deletions. What a replaced owner still does there shows at the next listing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_container_state::object::ObjectName;
 use anabranch_container_state::{Maker, MakerNumber, ObjectNumber, visible_stream};
@@ -15,6 +15,8 @@ use crate::tuning::OLDEST_KEPT;
 pub(crate) struct Inventory {
     has_listed: bool,
     streams: BTreeMap<StreamId, Stock>,
+    /// The streams that have had uploads since the collector last asked.
+    uploaded: BTreeSet<StreamId>,
     /// Of the objects that nothing refers to, and that are kept only because they are older than the last break.
     pub held_bytes: u64,
 }
@@ -43,11 +45,17 @@ impl Inventory {
         self.has_listed.then_some(totals)
     }
 
-    pub fn streams(&self) -> impl Iterator<Item = &StreamId> {
-        self.streams.keys()
+    pub fn take_uploaded(&mut self) -> BTreeSet<StreamId> {
+        std::mem::take(&mut self.uploaded)
+    }
+
+    /// For a stream that is gone.
+    pub fn forget(&mut self, stream: StreamId) {
+        self.streams.remove(&stream);
     }
 
     pub fn note_upload(&mut self, name: ObjectName, bytes: u64) {
+        self.uploaded.insert(name.stream);
         self.streams.entry(name.stream).or_default().set((name.number, name.maker), bytes);
     }
 

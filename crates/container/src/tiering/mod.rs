@@ -14,18 +14,19 @@ pub mod listings;
 pub mod manifest;
 pub mod object_check;
 pub mod own_makers;
+pub mod references;
+mod schedule;
 pub mod spot_check;
 pub mod uploads;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_container_state::object::{BLOCK_BYTES, Draft, Layout, Object, ObjectName};
 use anabranch_container_state::{DataLocation, Located, ObjectNumber, Plan, SMALLEST_PAGE, State, Tiered};
 use anabranch_ledger::Progress;
-use anabranch_model::{ClientId, Error, Lsn, Resource, Result, StreamId};
+use anabranch_model::{ClientId, Error, Lsn, Resource, Result};
 use anabranch_platform::{Backoff, Env, Task};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -33,38 +34,13 @@ use futures::future::{OptionFuture, join};
 use parking_lot::MutexGuard;
 use tokio::sync::oneshot;
 
+use self::schedule::{Cursor, Look, Schedule};
 use self::uploads::Uploads;
 use super::Container;
-use super::core::Core;
 use super::read::cache::BlockId;
-use crate::Settings;
 use crate::tuning::{
-    LONGEST_STORAGE_RETRY_PAUSE, LOOKS_PER_WAIT, MOST_EARLINESS, POLL_INTERVAL, SPOT_CHECK_LASTS,
-    STORAGE_STALLED_AFTER,
+    LONGEST_STORAGE_RETRY_PAUSE, LOOKS_PER_WAIT, POLL_INTERVAL, SPOT_CHECK_LASTS, STORAGE_STALLED_AFTER,
 };
-
-/// How far one stream's uploads have been planned.
-struct Cursor {
-    /// The next entry and object to plan.
-    next: (Lsn, ObjectNumber),
-    /// The size of the objects that this owner has planned, which is known once the last has been compressed.
-    planned_bytes: Option<oneshot::Receiver<u32>>,
-    /// An upload with pages of the index is not recorded yet.
-    is_paging: bool,
-    /// Its next object is due now, with all of the index that can be paged out.
-    must_page: bool,
-    /// When it was first seen to have anything to plan.
-    waiting_since: Option<Instant>,
-    /// By what share the next object comes sooner than it must. Hosts with like loads would otherwise upload together.
-    earliness: f64,
-}
-
-impl Cursor {
-    fn at(next: (Lsn, ObjectNumber), env: &Env) -> Self {
-        let earliness = MOST_EARLINESS * env.random_fraction();
-        Self { next, planned_bytes: None, is_paging: false, must_page: false, waiting_since: None, earliness }
-    }
-}
 
 /// All that goes into one object.
 struct Ingredients {
@@ -119,18 +95,18 @@ struct Uploaded {
 pub(super) async fn tier(container: Arc<Container>) {
     let Container { env, settings, .. } = &*container;
     let mut progress = container.progress.clone();
-    let mut cursors = BTreeMap::new();
+    let (mut schedule, mut index_size) = (Schedule::default(), None);
     let mut uploads = Uploads::new(env, settings);
     let mut uploaded = VecDeque::<Uploaded>::new();
     let mut look_at_index = env.now();
     loop {
         let (log, now) = (progress.borrow_and_update().clone(), env.now());
         if now >= look_at_index {
-            limit_index(&container, &mut cursors);
+            limit_index(&container, &mut schedule, &mut index_size);
             look_at_index = now + settings.collect_interval;
         }
         while uploads.has_room()
-            && let Some(ingredients) = plan_next(&container, &log, &mut cursors, uploads.next_object_bytes())
+            && let Some(ingredients) = plan_next(&container, &log, &mut schedule, uploads.next_object_bytes())
         {
             let (stream, bytes) = (ingredients.plan.record.stream, ingredients.bytes());
             uploads.begin(stream, bytes, upload(container.clone(), ingredients));
@@ -149,7 +125,9 @@ pub(super) async fn tier(container: Arc<Container>) {
             biased;
             Some(()) = OptionFuture::from(listed) => {
                 let Uploaded { tiered, blocks, layout, took, ended, .. } = uploaded.pop_front().expect("it was waited for");
-                cursors.entry(tiered.stream).and_modify(|cursor: &mut Cursor| cursor.is_paging &= !tiered.has_pages());
+                if tiered.has_pages() {
+                    schedule.note_recorded_pages(tiered.stream);
+                }
                 record(&container, tiered, blocks, layout, took + (env.now() - ended)).await;
             }
             ((tiered, object, put), took) = uploads.next() => {
@@ -170,16 +148,20 @@ pub(super) async fn tier(container: Arc<Container>) {
     }
 }
 
-fn is_index_crowded(state: &State, settings: &Settings) -> bool {
-    state.runs().logged_extents() > settings.max_logged_extents() / 2
-}
-
 /// An item of the index takes less of memory and of a snapshot than a shadow does, so it has the same limit.
-fn limit_index(container: &Container, cursors: &mut BTreeMap<StreamId, Cursor>) {
+///
+/// `last_size` has the items at the last count, and the extents that had been archived by then. So the streams are gone through
+/// only if the limit may have been reached.
+fn limit_index(container: &Container, schedule: &mut Schedule, last_size: &mut Option<(u64, u64)>) {
     let core = container.core.lock();
-    let limit = core.limits().of(ClientId::default(), Resource::Shadows).total;
-    for stream in core.state().streams_to_page(limit) {
-        cursors.entry(stream).and_modify(|cursor| cursor.must_page = !cursor.is_paging);
+    let (state, limit) = (core.state(), core.limits().of(ClientId::default(), Resource::Shadows).total);
+    let archived = state.runs().archived_extents();
+    if last_size.is_some_and(|(items, before)| items + archived.saturating_sub(before) <= limit) {
+        return;
+    }
+    *last_size = Some((state.index_items(), archived));
+    for stream in state.streams_to_page(limit) {
+        schedule.demand_pages(stream, state.shelves()[&stream].next_object(), &container.env);
     }
 }
 
@@ -193,19 +175,15 @@ fn divert_overdue(container: &Container, could_upload: bool, is_stalled: bool) -
     core.bypass.held_bytes() > 0
 }
 
-/// Plans an object for the stream with the oldest backlog, among those that are due. Pages and pulled events come first,
-/// since they may have no backlog that would grow old. Another large event counts as a backlog from when it came.
 fn plan_next(
     container: &Container,
     log: &Progress,
-    cursors: &mut BTreeMap<StreamId, Cursor>,
+    schedule: &mut Schedule,
     object_bytes: u64,
 ) -> Option<Ingredients> {
     let mut core = container.core.lock();
-    let (entries, stream, _) = due(container, &core, log, cursors, object_bytes)
-        .min_by_key(|(entries, _, turn)| (*turn, entries.start))?;
-    let (settings, cursor) = (&container.settings, cursors.get_mut(&stream)?);
-    let must_page = cursor.must_page;
+    let (stream, entries, cursor) = schedule.next(&Look { container, core: &core, log, object_bytes })?;
+    let (settings, must_page) = (&container.settings, cursor.must_page);
     let page_extents =
         (!cursor.is_paging).then_some(if must_page { SMALLEST_PAGE } else { settings.page_extents });
     let (object, has_held) = (cursor.next.1, core.bypass.waiting(stream).bytes > 0);
@@ -218,52 +196,9 @@ fn plan_next(
     let is_paging = cursor.is_paging || plan.record.has_pages();
     let mut planned_bytes = cursor.planned_bytes.take();
     let sizes = plan.record.object.map(|_| SizeChain::follow(&mut planned_bytes)).unwrap_or_default();
-    *cursor = Cursor { is_paging, planned_bytes, ..Cursor::at((entries.end, next_object), &container.env) };
+    *cursor = Cursor::at((entries.end, next_object), &container.env);
+    (cursor.is_paging, cursor.planned_bytes) = (is_paging, planned_bytes);
     Some(Ingredients { plan, held, position: log.acknowledged, sizes })
-}
-
-/// The streams that should have an object made now, each with the entries that it would take, and its turn.
-fn due(
-    container: &Container,
-    core: &Core,
-    log: &Progress,
-    cursors: &mut BTreeMap<StreamId, Cursor>,
-    object_bytes: u64,
-) -> impl Iterator<Item = (Range<Lsn>, StreamId, Lsn)> {
-    let (settings, state, now) = (&container.settings, core.state(), container.env.now());
-    // Servers are shared, so a shortage of room may be another log's doing.
-    let pinned_before = log.pinned_before.filter(|_| log.room.free_bytes < log.room.total_bytes / 2);
-    let index_is_crowded = is_index_crowded(state, settings);
-    cursors.retain(|stream, _| state.shelves().contains_key(stream));
-    state.shelves().iter().filter_map(move |(&stream, tiering_queue)| {
-        let cursor = cursors
-            .entry(stream)
-            .or_insert_with(|| Cursor::at((Lsn(0), tiering_queue.next_object()), &container.env));
-        let held = core.bypass.waiting(stream);
-        let logged = tiering_queue.next_batch(cursor.next.0..log.acknowledged, object_bytes);
-        let is_pressing = logged.as_ref().is_some_and(|(entries, _)| {
-            let is_old = now
-                >= *cursor.waiting_since.get_or_insert(now)
-                    + settings.tier_after.mul_f64(1.0 - cursor.earliness);
-            // A small object is worth making early only if it holds the log back. All that do are made together, or each
-            // stream would wait until the object of the one before it had been put, listed and recorded.
-            let blocks_the_log = Some(entries.start) < pinned_before
-                || (index_is_crowded && Some(entries.start) == state.oldest_body());
-            is_old || blocks_the_log
-        });
-        let (entries, logged_bytes) = logged.unwrap_or((log.acknowledged..log.acknowledged, 0));
-        let enough_bytes = match held.is_ripe(now) {
-            true => core.smallest_object_bytes(),
-            false => (object_bytes as f64 * (1.0 - cursor.earliness)) as u64,
-        };
-        let is_due = is_pressing
-            || held.needs_object
-            || cursor.must_page
-            || logged_bytes + held.bytes >= enough_bytes.max(1);
-        let turn =
-            if cursor.must_page { Lsn(0) } else { entries.start.min(held.arrived.unwrap_or(entries.start)) };
-        is_due.then_some((entries, stream, turn))
-    })
 }
 
 /// Tries until the object is durable, or its stream is gone. Gives its record, the object, and when its put began.

@@ -36,7 +36,7 @@ pub(crate) async fn check_objects(container: Arc<Container>) {
     loop {
         swaps.mark_unchanged();
         let in_use = container.surely_in_use();
-        container.sample.lock().note_in_use(&in_use, &ObjectSet::default());
+        container.sample.lock().note_in_use(in_use.ranges(), |_| false);
         let mut check = Check {
             container: &container,
             began: container.env.now(),

@@ -8,9 +8,10 @@
 //! Whichever finds one missing stops the puts, and has everything checked as after a takeover (`object_check`).
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 
 use anabranch_container_state::ObjectNumber;
-use anabranch_container_state::object_set::{ObjectId, ObjectSet};
+use anabranch_container_state::object_set::ObjectId;
 use anabranch_model::{Error, Result, StreamId};
 use futures::StreamExt;
 
@@ -46,12 +47,25 @@ impl Sample {
         (self.idle_rounds - 1).is_power_of_two()
     }
 
-    pub fn note_in_use(&mut self, in_use: &ObjectSet, unused: &ObjectSet) {
-        self.latest.retain(|it| !unused.contains(it));
-        self.is_few = in_use.objects().nth(OBJECTS_LISTED_FREELY).is_none();
-        let newest = in_use.newest_of_each_stream().into_iter();
-        self.last_by_name = newest.max_by_key(|(stream, _)| stream.to_string());
+    /// `in_use` is in order.
+    pub fn note_in_use(
+        &mut self,
+        in_use: impl Iterator<Item = (StreamId, Range<u64>)>,
+        is_unused: impl Fn(&ObjectId) -> bool,
+    ) {
+        self.latest.retain(|it| !is_unused(it));
+        let mut objects = 0;
+        let last = in_use
+            .inspect(|(_, it)| objects += it.end - it.start)
+            .max_by_key(|(stream, _)| in_order_of_names(*stream));
+        self.last_by_name = last.map(|(stream, numbers)| (stream, ObjectNumber(numbers.end - 1)));
+        self.is_few = objects <= OBJECTS_LISTED_FREELY as u64;
     }
+}
+
+/// Its digits, moved to the left, so that 9 comes after 10.
+fn in_order_of_names(stream: StreamId) -> u128 {
+    u128::from(stream.0) * 10_u128.pow(u64::MAX.ilog10() - stream.0.max(1).ilog10())
 }
 
 impl Container {

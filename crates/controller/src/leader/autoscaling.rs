@@ -9,7 +9,7 @@ use anabranch_wire::calls::control::Receipt;
 use super::Leader;
 use super::backlog::Job;
 use crate::policy::{Autoscaler, Sample};
-use crate::state::State;
+use crate::state::{State, Upkeep};
 
 #[derive(Default)]
 pub struct Autoscaling {
@@ -28,7 +28,7 @@ impl Leader {
             (&self.journal.state().streams, &mut self.autoscaling);
         autoscalers.retain(|&id, _| streams.get(id).is_ok_and(|stream| stream.settings.autoscale.is_some()));
         put_off.retain(|id, _| autoscalers.contains_key(id));
-        for stream in streams.iter().filter(|stream| stream.settings.autoscale.is_some()) {
+        for stream in streams.needing(Upkeep::Autoscaling) {
             self.backlog.add_job(stream.owner(), Job::Autoscale(stream.id()));
         }
     }

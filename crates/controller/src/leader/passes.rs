@@ -9,7 +9,7 @@ use anabranch_model::StreamId;
 
 use super::Leader;
 use super::backlog::Job;
-use crate::state::{Owner, Stream};
+use crate::state::{Owner, Stream, Upkeep};
 
 /// For each owner, the new base of the last pass that began without room.
 pub type Overdrafts = BTreeMap<Owner, StreamId>;
@@ -30,7 +30,8 @@ pub(super) fn schedule(leader: &mut Leader) {
                 && leader.stuck_passes.problem(it, bytes, leader.uptime).is_none()
         })
     });
-    let mut idle = Vec::from_iter(streams.iter().filter_map(|it| Some((it.compacted.idle_since()?, it))));
+    let compacted = streams.needing(Upkeep::Compaction).into_iter();
+    let mut idle = Vec::from_iter(compacted.filter_map(|it| Some((it.compacted.idle_since()?, it))));
     idle.sort_by_key(|(since, _): &(_, &Stream)| *since);
     idle.into_iter().for_each(|(_, it)| leader.backlog.add_job(it.owner(), Job::Compact(it.id())));
 }

@@ -11,13 +11,16 @@ use super::full_log_retention::FullLogRetention;
 use super::log_space::Room;
 use super::{Leader, passes, zones_of};
 use crate::policy::SegmentPlacer;
-use crate::state::{PlacementChange, Record, State, Stream, Uptime};
+use crate::state::{PlacementChange, Record, State, Stream, Upkeep, Uptime};
+use crate::tuning::ITEMS_PER_TURN;
 
 pub struct PeriodicTasks {
     next_tick: Instant,
     swept: Uptime,
     sampled: Uptime,
     retained: Uptime,
+    /// Where the round of retention goes on at the next tick, if it has too many streams for one.
+    retain_from: Option<StreamId>,
     full_log: FullLogRetention,
 }
 
@@ -29,6 +32,7 @@ impl PeriodicTasks {
             swept: uptime,
             sampled: uptime,
             retained: uptime,
+            retain_from: None,
             full_log: FullLogRetention::default(),
         }
     }
@@ -98,13 +102,15 @@ impl Leader {
             self.enforce_retention_on_a_full_log();
         }
         if lap(&mut self.periodic_tasks.retained, settings.retention_interval, now).is_some() {
-            self.enforce_retention();
+            self.periodic_tasks.retain_from.get_or_insert_default();
             self.follow_lags();
             if self.state().transactions.unfinished() > 0 {
                 // Or else each new leader would start their timeouts again from the last record.
                 self.log_clock();
             }
         }
+        self.periodic_tasks.retain_from =
+            self.periodic_tasks.retain_from.and_then(|from| self.enforce_retention(from));
     }
 
     fn follow_lags(&mut self) {
@@ -131,21 +137,27 @@ impl Leader {
     }
 
     /// The cuts are admitted together, or the first streams' orders could fill the queues in every round.
-    fn enforce_retention(&mut self) {
-        let (state, bounds) = (self.state(), self.bounds());
-        let cuts = state.admit_retention_cuts(state.streams.iter(), &bounds);
-        cuts.into_iter().for_each(|cut| self.propose(cut));
-        for stream in
-            self.journal.state().streams.iter().filter(|stream| stream.has_expired_events(self.uptime))
-        {
+    /// Gives the stream to go on with, unless the round is over.
+    fn enforce_retention(&mut self, from: StreamId) -> Option<StreamId> {
+        let (state, bounds) = (self.journal.state(), self.bounds());
+        let mut streams = state.streams.needing_from(Upkeep::Retention, from, ITEMS_PER_TURN + 1);
+        let next = streams.get(ITEMS_PER_TURN).map(|it| it.id());
+        streams.truncate(ITEMS_PER_TURN);
+        let length = |segment| self.hosts.meter.length(segment, &state.streams);
+        let grown = streams.iter().copied().filter(|it| state.streams.has_grown_since_cut(it, length));
+        let cuts = state.admit_retention_cuts(grown, &bounds);
+        for stream in streams.iter().filter(|it| it.has_expired_events(self.uptime)) {
             self.backlog.add_job(stream.owner(), Job::Retain(stream.id()));
         }
         let least = self.context.settings.segment_memory.least;
-        for stream in
-            self.journal.state().streams.iter().filter(|it| it.expired.may_be_due(self.uptime, least))
-        {
+        for stream in streams.iter().filter(|it| it.expired.may_be_due(self.uptime, least)) {
             self.backlog.add_job(stream.owner(), Job::Forget(stream.id()));
         }
+        for cut in cuts {
+            self.context.env.count("retention_cut");
+            self.propose(cut);
+        }
+        next
     }
 
     /// A stream is cut only if none of its events could expire otherwise.

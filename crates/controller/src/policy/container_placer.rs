@@ -214,7 +214,12 @@ impl ContainerPlacer {
     }
 
     /// Gives `true` if anything but load has changed.
-    pub fn note_report(&mut self, host: &NodeName, containers: Vec<ContainerReport>, now: Instant) -> bool {
+    pub fn note_report(
+        &mut self,
+        host: &NodeName,
+        mut containers: Vec<ContainerReport>,
+        now: Instant,
+    ) -> bool {
         let steady_for = self.steady_for(host, now);
         let Some(contact) = self.contacts.get_mut(host) else { return false };
         contact.steady_since = now - steady_for;
@@ -224,6 +229,14 @@ impl ContainerPlacer {
         let unchanged = matches!(contact.link, Link::Sound { .. })
             && containers.len() == contact.containers.len()
             && containers.iter().zip(&contact.containers).all(|(a, b)| same(a, b));
+        for report in containers.iter_mut().filter(|it| it.is_brief) {
+            contact
+                .containers
+                .iter_mut()
+                .find(|it| same(it, report))
+                .into_iter()
+                .for_each(|it| report.complete_from(it));
+        }
         (contact.containers, contact.reported_at) = (containers, now);
         contact.link = match contact.link {
             Link::Untried => Link::Sound { since: now, witness_from: now },

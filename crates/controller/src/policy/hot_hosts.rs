@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use anabranch_model::{ContainerId, NodeName, Segment, StreamId};
 
 use super::Meter;
+use super::meter::Reading;
 use crate::Settings;
 use crate::state::{Placement, Site, Streams, Uptime};
 
@@ -48,7 +49,7 @@ impl HotHosts {
         settings: &Settings,
         now: Uptime,
     ) -> BTreeMap<StreamId, Vec<Site>> {
-        let loads = sampled.loads(|segment| sampled.meter.reading(segment.id).bytes_per_s);
+        let loads = sampled.loads(|reading| reading.bytes_per_s);
         let (total, others) = (loads.values().sum::<f64>(), loads.len().saturating_sub(1).max(1) as f64);
         let is_hot = |load: f64| {
             load > settings.least_hot_bytes_per_s as f64 && load > HOT_FACTOR * (total - load) / others
@@ -67,10 +68,11 @@ impl<'a> Sampled<'a> {
         &self.placement.seats[&container].host
     }
 
-    fn loads(&self, load_of: impl Fn(&Segment) -> f64) -> Loads<'a> {
-        let mut loads: Loads = self.targets.iter().map(|&container| (self.host_of(container), 0.0)).collect();
-        for segment in self.streams.iter().flat_map(|stream| &stream.latest.segments) {
-            *loads.entry(self.host_of(segment.container)).or_default() += load_of(segment);
+    fn loads(&self, load_of: impl Fn(Reading) -> f64) -> Loads<'a> {
+        let containers = self.targets.iter().copied().chain(self.streams.segments_by_container().into_keys());
+        let mut loads: Loads = containers.map(|container| (self.host_of(container), 0.0)).collect();
+        for (segment, reading) in self.meter.active(self.streams) {
+            *loads.entry(self.host_of(segment.container)).or_default() += load_of(reading);
         }
         loads
     }
@@ -85,7 +87,8 @@ impl<'a> Sampled<'a> {
             }
         }
 
-        let (mut loads, mut moves) = (self.loads(load_of), BTreeMap::<_, Vec<Site>>::new());
+        let (mut loads, mut moves) =
+            (self.loads(|reading| reading.lasting_bytes_per_s), BTreeMap::<_, Vec<Site>>::new());
         let mean = loads.values().sum::<f64>() / loads.len() as f64;
         for (from, mut segments) in movable {
             let least = LEAST_SHARE_OF_MEAN * loads[from] / segments.len() as f64;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anabranch_model::{Offset, Position, SegmentId, StreamId, Timestamp};
 use anabranch_wire::calls::control::{GroupDescription, SourceDescription};
 
+use super::rotation::Rotation;
 use crate::state::{BacklogEnd, Backlogs, MAX_STEPS, Record, State, Streams, part_of};
 use crate::tuning::{LAG_LOGGED_FROM, LAG_SAMPLES, MAX_LOGGED_BACKLOGS};
 
@@ -18,6 +19,7 @@ pub struct LagMeter {
     growth: BTreeMap<SegmentId, Growth>,
     /// The events and bytes that each stream has been seen to take.
     written: BTreeMap<StreamId, (u64, u64)>,
+    rotations: (Rotation<SegmentId>, Rotation<StreamId>),
     /// The oldest of each group. A new leader begins with those in the log.
     pub backlogs: Backlogs,
 }
@@ -59,8 +61,8 @@ fn age(since: Timestamp, now: Timestamp) -> Duration {
 impl LagMeter {
     pub fn begin_sample(&mut self, span: Duration, streams: &Streams) {
         self.now += span;
-        self.growth.retain(|&segment, _| streams.segment(segment).is_some());
-        self.written.retain(|&stream, _| streams.get(stream).is_ok());
+        self.rotations.0.retain(&mut self.growth, |segment| streams.segment(segment).is_some());
+        self.rotations.1.retain(&mut self.written, |stream| streams.get(stream).is_ok());
     }
 
     pub fn note(

@@ -15,6 +15,7 @@ mod meter;
 mod overload;
 mod pace;
 mod quarantine;
+mod rotation;
 mod segment_placer;
 mod stand_ins;
 mod stragglers;

@@ -59,9 +59,12 @@ type Counts = BTreeMap<ContainerId, usize>;
 impl SegmentPlacer {
     pub fn measure(streams: &Streams, meter: &Meter) -> Self {
         let mut spread = Self::default();
-        for segment in streams.iter().flat_map(|stream| &stream.latest.segments) {
-            spread.add(segment.container, weight(segment, meter));
+        for (container, segments) in streams.segments_by_container() {
+            spread.add(container, IDLE_BYTES_PER_S * segments as f64);
         }
+        meter
+            .active(streams)
+            .for_each(|(segment, reading)| spread.add(segment.container, reading.bytes_per_s));
         spread
     }
 

@@ -27,7 +27,7 @@ use super::accounts::{Purpose, bytes_of};
 use super::position::{Spot, spots_within};
 use super::retention::Milestone;
 use super::streams::new_stream_bytes;
-use super::{Bounds, Change, CutId, Record, State, Stream, Streams, Uptime, horizon};
+use super::{Bounds, Change, CutId, Record, State, Stream, Streams, Upkeep, Uptime, horizon};
 use crate::{CompactionPace, Limits};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -255,12 +255,12 @@ impl State {
         let new_bytes =
             self.streams.written_bytes(stream, length).saturating_sub(stream.retained.head_bytes());
         let (base_bytes, segments) = (compacted.base_bytes(), &stream.latest.segments);
-        let has_waited = now.since(compacted.since) >= pace.longest_wait(base_bytes, segments.len());
+        let waited = now.since(compacted.since);
         let is_due = match compacted.unfinished_since {
-            Some(_) => has_waited,
+            Some(_) => waited >= pace.wait_to_retry(base_bytes, segments.len()),
             None => {
                 new_bytes >= pace.enough_bytes(base_bytes, segments.len())
-                    || (new_bytes > 0 || drops_tombstones) && has_waited
+                    || (new_bytes > 0 || drops_tombstones) && waited >= pace.quiet_wait(base_bytes)
             }
         };
         let containers = segments.iter().map(|segment| segment.container);
@@ -315,9 +315,10 @@ impl State {
                 parts: places.map(work).collect(),
             })
         };
+        let compacted = self.streams.needing(Upkeep::Compaction);
         CompactionWork {
-            passes: self.streams.iter().filter_map(of_stream).collect(),
-            expects_more: self.streams.iter().any(|stream| stream.compacted.setting.is_some()),
+            passes: compacted.iter().copied().filter_map(of_stream).collect(),
+            expects_more: compacted.iter().any(|stream| stream.compacted.setting.is_some()),
         }
     }
 

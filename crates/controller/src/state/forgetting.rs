@@ -77,6 +77,10 @@ impl Expired {
             .flat_map(|(&container, keys)| keys.iter().map(move |it| (container, key_range(it))))
     }
 
+    pub(super) fn has_any_to_forget(&self) -> bool {
+        !self.emptied.is_empty()
+    }
+
     pub fn may_be_due(&self, now: Uptime, least: Duration) -> bool {
         self.emptied.front().is_some_and(|&(at, _)| now.since(at) >= least)
     }

@@ -39,6 +39,7 @@ mod scale;
 mod shares;
 mod skips;
 mod sources;
+mod stream_index;
 mod streams;
 #[cfg(test)]
 pub mod tests;
@@ -60,6 +61,8 @@ use anabranch_wire::calls::events::PieceId;
 use anabranch_wire::calls::orders::Order;
 use serde::{Deserialize, Serialize};
 
+pub use self::stream_index::Upkeep;
+pub use self::streams::{Stream, Streams};
 pub use accounts::{Bounds, Owner};
 pub use clock::{Clock, Uptime};
 pub use commit::{MAX_ORDER_PIECES, Obstacle};
@@ -72,7 +75,6 @@ pub use position::MAX_STEPS;
 pub use queues::{Progress, Queue};
 pub use requests::{StreamPart, Subject};
 pub use scale::merge_cheapest;
-pub use streams::{Stream, Streams};
 
 /// A segment to be created.
 pub type Site = (KeyRange, ContainerId);

@@ -211,6 +211,11 @@ impl Streams {
         self.written_bytes(stream, length) > stream.cut_bytes()
     }
 
+    /// Whether another cut would be a milestone, by the lengths that are known.
+    pub fn has_grown_since_cut(&self, stream: &Stream, length: impl Fn(SegmentId) -> Offset) -> bool {
+        stream.latest.epoch > stream.retained.newest().epoch || self.has_uncut_events(stream, length)
+    }
+
     /// Where these limits would put the head now, unless they let nothing go.
     pub(super) fn head_under(
         &self,

@@ -19,6 +19,7 @@ use super::forgetting::Expired;
 use super::id_map::{IdMap, in_order};
 use super::retention::Retained;
 use super::scale::Plan;
+use super::stream_index::{Index, StreamIndex, Upkeep};
 use super::topics::{Topic, new_topic_bytes, require_valid_topic};
 use super::{Bounds, Change, Owner, Record, Site, State};
 use crate::Limits;
@@ -44,6 +45,8 @@ pub struct Streams {
     deleting: BTreeMap<StreamName, Deleting>,
     /// For each deleted base, how many containers have yet to drop it.
     deleting_bases: BTreeMap<StreamId, usize>,
+    #[serde(skip)]
+    index: StreamIndex,
 }
 
 /// A deleted stream that can still be written, since some containers have yet to drop it.
@@ -181,6 +184,30 @@ impl Streams {
         self.names.values().map(|id| &self.streams[id])
     }
 
+    /// At most `limit` of those that need it, in the order of their ids, beginning with `from`.
+    pub fn needing_from(&self, upkeep: Upkeep, from: StreamId, limit: usize) -> Vec<&Stream> {
+        let find = |index: &Index| {
+            index.needing(upkeep).range(from..).take(limit).map(|id| &self.streams[id]).collect()
+        };
+        self.index.ask(&self.streams, find)
+    }
+
+    pub fn needing(&self, upkeep: Upkeep) -> Vec<&Stream> {
+        self.needing_from(upkeep, StreamId(0), usize::MAX)
+    }
+
+    /// How many segments of streams' latest epochs each container has, if any. Bases do not count.
+    pub fn segments_by_container(&self) -> BTreeMap<ContainerId, usize> {
+        self.index.ask(&self.streams, |index| index.segments.clone())
+    }
+
+    /// The segment, if it is one of those.
+    pub fn latest_segment(&self, id: SegmentId) -> Option<&Segment> {
+        let life =
+            self.segment(id).filter(|it| it.seal.is_none() && self.get_unless_base(it.stream).is_ok())?;
+        Some(&life.segment)
+    }
+
     pub fn segment(&self, id: SegmentId) -> Option<&SegmentLife> {
         #[cfg(test)]
         super::tests::note_segment_visit();
@@ -301,6 +328,7 @@ impl Streams {
     }
 
     pub(super) fn find_mut(&mut self, id: StreamId) -> Option<&mut Stream> {
+        self.index.touch(id);
         self.streams.get_mut(&id)
     }
 
@@ -453,6 +481,7 @@ impl State {
             latest: Arc::new(StreamMap { stream: id, epoch: Epoch(0), segments }),
         };
         self.streams.streams.insert(id, stream);
+        self.streams.index.touch(id);
         if request.topic.compaction.is_some() {
             self.step_compaction(id, CompactionStep::Set(request.topic.compaction));
         }
@@ -481,6 +510,7 @@ impl State {
 
     pub(super) fn remove_stream(&mut self, id: StreamId) {
         let stream = self.streams.streams.remove(&id).expect("only a stream that exists is deleted");
+        self.streams.index.touch(id);
         self.streams.names.remove(&stream.name);
         stream.compacted.hidden_streams().for_each(|base| self.delete_base(base));
         let lives = stream.segments.iter().filter_map(|segment| self.streams.segments.remove(segment));
@@ -501,6 +531,7 @@ impl State {
     /// No writer can append to a base, so nothing waits for this.
     pub(super) fn delete_base(&mut self, id: StreamId) {
         let mut base = self.streams.streams.remove(&id).expect("a base is deleted once");
+        self.streams.index.touch(id);
         self.accounts.clear(&mut base.bill);
         base.segments.iter().for_each(|segment| drop(self.streams.segments.remove(segment)));
         self.streams.deleting_bases.insert(id, base.containers.len());

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anabranch_container::backup::seed;
-use anabranch_container::{Container, Pending, ReceiveBatcher};
+use anabranch_container::{Container, Pending, ReceiveBatcher, ReportKind};
 use anabranch_container_state::State;
 use anabranch_ledger::IfMissing;
 use anabranch_model::{ClientId, ContainerId, Error, LogId, Result, Usage};
@@ -128,8 +128,8 @@ impl ContainersHandle for Containers {
         self.others.follow(assign);
     }
 
-    fn report(&self) -> ContainersReport {
-        self.slots.report()
+    fn report(&self, kind: ReportKind) -> ContainersReport {
+        self.slots.report(kind)
     }
 
     fn obey(&self, request: ApplyOrders) -> BoxFuture<'static, Result<OrdersApplied>> {

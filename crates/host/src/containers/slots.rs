@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_container::{Container, ContainerContext, Pending};
+use anabranch_container::{Container, ContainerContext, Pending, ReportKind};
 use anabranch_model::{ContainerId, Error, OwnerEpoch, Result};
 use anabranch_platform::Task;
 use anabranch_wire::calls::health::Reach;
@@ -158,11 +158,11 @@ impl Slots {
         }
     }
 
-    pub fn report(&self) -> ContainersReport {
+    pub fn report(&self, kind: ReportKind) -> ContainersReport {
         let slots = self.lock();
         let containers =
             slots.own.iter().map(|(&container, ContainerSlot { epoch, tenant, .. })| match tenant {
-                Tenant::Serving(container) => container.report(),
+                Tenant::Serving(container) => container.report(kind),
                 Tenant::Absent(phase) => ContainerReport::new(container, *epoch, phase.clone()),
             });
         let successors = |readiness| {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use anabranch_container::ReportKind;
 use anabranch_container::{BulkScheduler, ContainerContext, ReceiveBatcher, Settings};
 use anabranch_ledger::LogClient;
 use anabranch_model::{ClientId, ClusterId, ContainerId, NodeName, Result, Usage};
@@ -27,7 +28,7 @@ pub(crate) trait ContainersHandle: Send + Sync {
     /// Each is later than the last.
     fn assign(&self, assign: &Arc<Assign>);
 
-    fn report(&self) -> ContainersReport;
+    fn report(&self, kind: ReportKind) -> ContainersReport;
 
     /// The orders take their place in line at once.
     fn obey(&self, orders: ApplyOrders) -> BoxFuture<'static, Result<OrdersApplied>>;

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anabranch_container::ReportKind;
 use anabranch_model::{ClientId, Resource};
 use anabranch_platform::{Task, Timing};
 use anabranch_wire::calls::orders::{Assign, HostReport, OrdersCall, Report};
@@ -48,7 +49,7 @@ impl Supervisor {
             Arc::new(Self { node: node.clone(), containers, set_master_keys, assigned: Mutex::default() });
         let examined = Arc::downgrade(&this);
         node.env.metrics().examine_with(move || {
-            examined.upgrade().map(|it| health_report(&it.host_report(), it.why_left_out()))
+            examined.upgrade().map(|it| health_report(&it.host_report(ReportKind::Health), it.why_left_out()))
         });
         this
     }
@@ -143,21 +144,23 @@ impl Supervisor {
     async fn report(self: Arc<Self>, Inbound { request, responder, .. }: Inbound<Report>) {
         let interval = Duration::from_millis(request.interval_ms.into()).max(TIMER_GRAIN);
         let lost_leader = self.assigned.lock().last_leader.compare_with(&request.recent_leaders);
+        let mut kind = ReportKind::Full;
         while responder.ready().await {
             let changed = self.node.report_due.notified();
-            if let Err(error) = responder.push(&HostReport { lost_leader, ..self.host_report() }, &[]) {
+            if let Err(error) = responder.push(&HostReport { lost_leader, ..self.host_report(kind) }, &[]) {
                 return responder.fail(&error);
             }
+            kind = ReportKind::Routine;
             self.node.env.timeout_roughly(interval, changed).await;
         }
     }
 
-    fn host_report(&self) -> HostReport {
+    fn host_report(&self, kind: ReportKind) -> HostReport {
         let (node, assigned) = (&self.node, self.assigned.lock());
         // Containers read it under their own locks, so it must not be borrowed while one of those is waited for.
         let continuity = *node.continuity.borrow();
         let ContainersReport { containers, ready_for, out_of_reach, reach, failing_pulls } =
-            self.containers.report();
+            self.containers.report(kind);
         HostReport {
             host: node.name.clone(),
             boot: node.boot,

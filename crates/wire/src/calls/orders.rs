@@ -250,6 +250,8 @@ pub struct ContainerReport {
     pub appended: Appended,
     /// Its segments that are not sealed.
     pub segments: Vec<SegmentReport>,
+    /// `segments` has only those that have changed since the last full report, and `stored_bytes` is left out.
+    pub is_brief: bool,
     /// The streams that writers are waiting to have opened.
     pub to_open: Vec<StreamId>,
     /// What each stream has among its long-term objects. `None` until this owner has listed them.
@@ -279,6 +281,17 @@ pub struct MergeProgress {
 }
 
 impl ContainerReport {
+    /// Takes what a brief report lacks from the one before it.
+    pub fn complete_from(&mut self, earlier: &mut Self) {
+        for changed in std::mem::replace(&mut self.segments, std::mem::take(&mut earlier.segments)) {
+            match self.segments.binary_search_by_key(&changed.segment, |it| it.segment) {
+                Ok(at) => self.segments[at] = changed,
+                Err(at) => self.segments.insert(at, changed),
+            }
+        }
+        (self.stored_bytes, self.is_brief) = (earlier.stored_bytes.take(), earlier.is_brief);
+    }
+
     /// Of a container that has nothing to report but its phase.
     pub fn new(container: ContainerId, epoch: OwnerEpoch, phase: Phase) -> Self {
         Self {
@@ -290,6 +303,7 @@ impl ContainerReport {
             throttled: false,
             appended: Appended::default(),
             segments: Vec::new(),
+            is_brief: false,
             to_open: Vec::new(),
             stored_bytes: None,
             held_bytes: 0,

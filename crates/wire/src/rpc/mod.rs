@@ -40,7 +40,7 @@ pub use frame::{MAX_BODY_BYTES, MAX_HEAD_BYTES};
 pub use gate::{Gate, Trusted};
 pub use hello::PROTOCOL_VERSION;
 pub use membership::{Membership, OwnRegistration, Registration};
-pub use peer::{ClusterPin, Peer, PeerSettings, Peers};
+pub use peer::{ClusterPin, Duty, Peer, PeerSettings, Peers};
 pub use replies::{Replies, Reply};
 pub use responder::{Encoded, Inbound, Responder, Unparsed};
 pub use server::Server;

@@ -52,6 +52,16 @@ struct PeerState {
     stretch: Arc<AtomicU32>,
     connection: Mutex<Option<(Arc<Connection>, Task)>>,
     connections_opened: AtomicU64,
+    duties: [tokio::sync::Mutex<()>; 3],
+}
+
+/// What one of the calls that wait on a connection does for them all, so that the others need no timers.
+#[derive(Clone, Copy)]
+pub enum Duty {
+    CheckConnection,
+    WatchRoutes,
+    /// For the calls that cannot be relayed.
+    WatchOwners,
 }
 
 impl Peer {
@@ -76,6 +86,7 @@ impl Peer {
             stretch,
             connection,
             connections_opened: AtomicU64::new(0),
+            duties: Default::default(),
         }))
     }
 
@@ -144,6 +155,11 @@ impl Peer {
             .lock()
             .as_ref()
             .is_some_and(|(connection, _)| connection.is_under_backpressure(self.0.env.now()))
+    }
+
+    /// Waits until no other caller has the duty.
+    pub async fn take_duty(&self, duty: Duty) -> impl Send + '_ {
+        self.0.duties[duty as usize].lock().await
     }
 
     /// Whether part of a reply has arrived, and the rest has not.

@@ -24,7 +24,7 @@ const LATENCY: Duration = Duration::from_millis(200);
 async fn start(world: &World, segments: u32, object_bytes: u64) -> Rig {
     let mut tuning = tiering_soon();
     (tuning.hosts, tuning.host.compresses_objects, tuning.host.object_bytes) = (1, true, object_bytes);
-    tuning.host.scrub_interval = 60 * SECOND;
+    (tuning.host.scrub_interval, tuning.host.cache_for) = (60 * SECOND, 5 * SECOND);
     Rig::start(world, tuning, segments).await
 }
 
@@ -95,6 +95,7 @@ fn objects_of_every_mix_of_compressible_and_other_events_are_read_whole_and_pass
             }
             assert!(world.count("object_compressed") > 0);
             written.sort();
+            world.sleep(10 * SECOND).await;
             for _ in 0..2 {
                 let (mut all, error) = read(&rig).await;
                 all.sort();
@@ -125,6 +126,7 @@ fn a_transactions_events_that_bypass_the_log_are_compressed_too() {
         rig.await_tiering().await;
         assert!(world.count("log_bypassed") > 0);
         assert!(stored_bytes(&rig) < written.len() * EVENT_BYTES / 5, "{} bytes", stored_bytes(&rig));
+        world.sleep(10 * SECOND).await;
         assert!(read(&rig).await == (written, None));
     });
 }

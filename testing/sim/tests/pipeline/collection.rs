@@ -526,7 +526,6 @@ fn a_page_that_cannot_be_read_keeps_its_objects_when_a_transaction_among_them_is
 }
 
 #[test]
-#[should_panic(expected = "the aborted events take")] // Known bug 1153
 fn an_aborted_transactions_objects_go_once_the_page_that_spans_them_can_be_read_again() {
     World::run(0, async |world| {
         let rig = abort_while_pages_cannot_be_read(&world).await;

@@ -47,7 +47,7 @@ async fn crowded(world: &World, tuning: Tuning) -> (Rig, Vec<Stream>) {
 }
 
 #[test]
-fn a_round_of_collection_goes_through_the_container_once() {
+fn only_the_rounds_of_collection_that_list_the_objects_go_through_every_stream() {
     // Enough for two of the rounds that list the objects.
     const ROUNDS: u32 = 250;
     World::run(0, async |world| {
@@ -57,11 +57,11 @@ fn a_round_of_collection_goes_through_the_container_once() {
         for number in 0..20 {
             rig.client.create_stream(&format!("s{number}"), 1, Default::default()).await.unwrap();
         }
-        let (_open, before) = (rig.begin_filled(AGES, 100).await, world.count("runs_scanned"));
+        let (_open, before) = (rig.begin_filled(AGES, 100).await, world.count("hundred_streams_examined"));
         world.sleep(interval * ROUNDS).await;
-        let scans = world.count("runs_scanned") - before;
-        // Tiering may make a few of its own. With one for each stream there would be five thousand.
-        assert!((u64::from(ROUNDS / 2)..u64::from(ROUNDS + 20)).contains(&scans), "{scans}");
+        let hundreds = world.count("hundred_streams_examined") - before;
+        // Two rounds take all 21 streams, and tiering looks at one. Were each round to take all, there would be fifty.
+        assert!(hundreds <= 3, "{hundreds}");
     });
 }
 

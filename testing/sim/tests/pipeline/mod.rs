@@ -25,6 +25,7 @@ mod long_pulls;
 mod lost_pieces;
 mod lull;
 mod many_openings;
+mod many_streams;
 mod moving_bytes;
 mod no_controller;
 mod old_cluster;

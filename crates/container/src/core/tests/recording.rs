@@ -38,15 +38,13 @@ fn writers_get_the_lock_while_an_object_is_recorded_but_the_collector_does_not_l
         let mut recording = pin!(record(&container, plan.record, Vec::new(), None, Duration::ZERO));
         assert!(futures::poll!(&mut recording).is_pending());
         assert_eq!(world.count("log_bypassed"), step as u64);
-        let (_collector, scans) =
-            (env.spawn(collect(container.clone())), |it: &State| it.runs().take_scans());
-        container.inspect(scans);
+        let _collector = env.spawn(collect(container.clone()));
         world.sleep(MINUTE).await;
-        assert_eq!((container.inspect(scans), world.count("runs_scanned")), (0, 0));
+        assert_eq!(world.count("all_objects_collected"), 0);
 
         recording.await;
         assert_eq!(world.count("log_bypassed"), 2 * step as u64);
         world.sleep(MINUTE).await;
-        assert!(container.inspect(scans) + world.count("runs_scanned") > 0);
+        assert!(world.count("all_objects_collected") > 0);
     });
 }

@@ -1,0 +1,8 @@
+# Tests that changed when cost came to follow the work
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `a_round_of_collection_goes_through_the_container_once`, now `only_the_rounds_of_collection_that_list_the_objects_go_through_every_stream` | It counts the streams that are examined, and no longer the passes over all runs | Runs are now found by stream, so nothing passes over them all. It allowed a pass in each of 250 rounds, and now allows about fourteen in all. It also required a pass in every other round, which is the cost that was removed |
+| `an_aborted_transactions_objects_go_once_the_page_that_spans_them_can_be_read_again` | It is no longer expected to fail | Stricter |
+| The mutants in `gc.rs`, and `late-put-of-a-deleted-stream-kept` | They quote the code where it now is | The same bugs. The one for the first test here now makes every round go through every stream |
+| The test in `core/tests/recording.rs` | It sees that the collector has looked by the listing that follows its first look | The count of passes over all runs is gone. No look can end without that listing |
