@@ -187,6 +187,8 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [kafka-transactions](kafka-transactions.md): both of Kafka's protocols on shadows, and what keeps Streams' state true through a rebalance.
 - [kafka-offsets](kafka-offsets.md): why each commit of offsets asks the controller, for a topic that is made again and for a backup.
 - [testing-kafka](testing-kafka.md): an independent test of groups, transactions and compacted topics, through faults and restores.
+- [subsets](subsets.md): each stage's output on its own share of a large cluster's hosts, and what the leader still pays.
+- [late-writes](late-writes.md): one review for all of a client's late datagrams, shared name lookups, and what a terminal's write costs.
 - [stand-ins](stand-ins.md): failover that is decided in advance, and told to clients in a few bytes.
 - [testing-losses](testing-losses.md): an independent attempt to break keepers, locks, scrubbing and rights, and a run of the older reproductions.
 - [testing-hosts](testing-hosts.md): an independent attempt to break shards, stand-ins and objects written in place, on real processes.

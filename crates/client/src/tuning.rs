@@ -29,8 +29,8 @@ pub const LATE_AFTER: Duration = Duration::from_millis(50);
 /// The same for a datagram. No connection breaks to say that its host has been drained and stopped, so a terminal that
 /// has been idle waits this long in a planned move, and then for its write.
 pub const DATAGRAM_LATE_AFTER: Duration = Duration::from_millis(35);
-/// A write is left unchecked for at most this long because another to its container is being checked on. A failover takes less.
-pub const LONGEST_UNCHECKED_WAIT: Duration = Duration::from_secs(1);
+/// A lone write then joins a queue, whose task enforces deadlines and warns of long waits. A failover takes less.
+pub const LONGEST_LONE_WAIT: Duration = Duration::from_secs(1);
 /// On a slower cluster a request is late only after this many times the usual wait, which is a mean of about so many.
 pub const LATE_FACTOR: u32 = 3;
 pub const WAITS_AVERAGED: u32 = 16;

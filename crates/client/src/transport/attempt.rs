@@ -1,4 +1,4 @@
-//! The one loop in which a request waits: for a late reply on a connection, for a late datagram, or for its next try.
+//! The one loop in which a request waits: for a late reply on a connection, or for its next try.
 //!
 //! While it waits the routes are watched, and the wait ends as soon as they show that it is in vain.
 

@@ -154,14 +154,12 @@ impl Budget {
         }
     }
 
-    /// For a check that is optional now, and essential if it is still wanted at `essential_at`. Returns whether it waited.
-    pub async fn spend_by(&self, purpose: Purpose, essential_at: Instant, then: Priority) -> bool {
-        let must_wait = !self.try_spend(purpose, Priority::Optional);
-        if must_wait {
+    /// For a check that is optional now, and essential if it is still wanted at `essential_at`.
+    pub async fn spend_by(&self, purpose: Purpose, essential_at: Instant, then: Priority) {
+        if !self.try_spend(purpose, Priority::Optional) {
             self.env.sleep_until(essential_at).await;
             self.spend(purpose, then).await;
         }
-        must_wait
     }
 
     /// The first in the queue takes its tokens at once and then waits for them to be earned, so that those who overdraw

@@ -1,8 +1,8 @@
 //! A client's one datagram socket, and the answers that it is waiting for.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Waker};
 use std::time::Instant;
 
@@ -10,13 +10,14 @@ use anabranch_model::{Address, ContainerId, Level};
 use anabranch_platform::{DatagramRole, DatagramSocket, Env, Task};
 use anabranch_wire::datagram::{Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES};
 use anabranch_wire::protocol::Protocol;
-use futures::StreamExt;
-use futures::future::{lazy, poll_fn};
+use futures::future::{BoxFuture, lazy, poll_fn};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use super::callbacks::{Callback, Callbacks};
+use super::Hosts;
+use super::awaited_writes::{AwaitedWrite, AwaitedWrites, Due, Patience, Reply};
 use super::encryption::Encryption;
 use super::enquiry::Silences;
 use crate::prefetch::prefetch;
@@ -26,10 +27,11 @@ type Awaited = Arc<Mutex<Waiters>>;
 
 #[derive(Default)]
 struct Waiters {
-    by_id: FxHashMap<DatagramId, Waiter>,
-    /// Each container's latest write to have been checked on. It may have ended.
-    checked: FxHashMap<ContainerId, DatagramId>,
-    callbacks: Callbacks,
+    writes: AwaitedWrites,
+    /// Probes and watches.
+    others: FxHashMap<DatagramId, Waiter>,
+    /// For the next review of the writes. It wakes the socket's task.
+    timer: Option<(Instant, BoxFuture<'static, ()>)>,
     /// That of the socket's task, once it has run.
     waker: Option<Waker>,
     silences: Silences,
@@ -38,34 +40,55 @@ struct Waiters {
 }
 
 impl Waiters {
-    fn on_heard(&mut self, id: DatagramId) -> Option<&mut Waiter> {
-        self.by_id.get_mut(&id).inspect(|waiter| self.silences.on_heard(&waiter.host))
+    /// Gives whether the review is due.
+    fn poll_timer(&mut self, env: &Env, cx: &mut Context<'_>) -> bool {
+        let review_at = self.writes.review_at();
+        if self.timer.as_ref().map(|(at, _)| *at) != review_at {
+            self.timer = review_at.map(|at| (at, env.sleep_until(at)));
+        }
+        self.timer.take_if(|(_, timer)| timer.poll_unpin(cx).is_ready()).is_some()
     }
 
-    /// Gives where the answer will come.
-    fn add(&mut self, sent: &SentDatagram, container: Option<ContainerId>) -> oneshot::Receiver<Answer> {
-        let (host, (answer, receiver)) = (sent.host.clone(), oneshot::channel());
-        self.by_id.insert(sent.id, Waiter { host, container, answer, is_held: false, not_held: Vec::new() });
-        receiver
+    /// Follows a change to the writes. The socket's task is woken only if it has something to do.
+    fn set_timer(&mut self, env: &Env) {
+        if self.timer.as_ref().map(|(at, _)| *at) != self.writes.review_at()
+            && let Some(waker) = self.waker.take()
+        {
+            if self.poll_timer(env, &mut Context::from_waker(&waker)) {
+                waker.wake_by_ref();
+            }
+            self.waker = Some(waker);
+        }
     }
 
-    fn has_room_for_write(&self) -> bool {
-        self.by_id.len() + self.callbacks.count() < MAX_UNANSWERED_DATAGRAMS
+    /// `None` if too many are unanswered.
+    fn add_write(&mut self, write: AwaitedWrite, env: &Env) -> Option<()> {
+        (self.writes.count() < MAX_UNANSWERED_DATAGRAMS).then(|| {
+            self.writes.add(write);
+            self.set_timer(env);
+        })
+    }
+
+    fn on_word(&mut self, id: DatagramId, is_held: bool, now: Instant) {
+        let other = self.others.get_mut(&id).map(|waiter| {
+            waiter.is_held |= is_held;
+            &waiter.host
+        });
+        if let Some(host) = other.or_else(|| self.writes.on_word(id, is_held, now)) {
+            self.silences.on_heard(host);
+        }
     }
 }
 
 struct Waiter {
     host: Address,
-    /// `None` unless it is a write.
-    container: Option<ContainerId>,
     answer: oneshot::Sender<Answer>,
     is_held: bool,
-    /// Its own check, and those that follow it.
-    not_held: Vec<oneshot::Sender<()>>,
 }
 
 pub struct DatagramClient {
     env: Env,
+    hosts: Weak<Hosts>,
     pub encryption: Encryption,
     /// Of the protocol.
     version: AtomicU8,
@@ -101,25 +124,6 @@ impl Expected {
         self.datagram.clone()
     }
 
-    /// Gives word once the host has said that it does not hold the write. Its answer may still be on the way.
-    pub fn begin_check(&self, container: ContainerId) -> oneshot::Receiver<()> {
-        let ((sender, receiver), mut waiters) = (oneshot::channel(), self.awaited.lock());
-        waiters.checked.insert(container, self.datagram.id);
-        waiters.by_id.entry(self.datagram.id).and_modify(|waiter| waiter.not_held.push(sender));
-        receiver
-    }
-
-    /// The same word about another write to the container, if one is being checked on. It fails if that ends otherwise.
-    pub fn follow(&self, container: ContainerId) -> Option<oneshot::Receiver<()>> {
-        let Waiters { by_id, checked, .. } = &mut *self.awaited.lock();
-        let first = by_id.get_mut(checked.get(&container)?);
-        let first = first.filter(|it| !it.not_held.is_empty() && it.host == self.datagram.host)?;
-        let (sender, receiver) = oneshot::channel();
-        first.not_held.retain(|it| !it.is_closed());
-        first.not_held.push(sender);
-        Some(receiver)
-    }
-
     /// It may wait for ever. `None` means that no answer will come.
     pub async fn answer(&mut self) -> Option<Answer> {
         (&mut self.answer).await.ok()
@@ -127,11 +131,11 @@ impl Expected {
 }
 
 impl DatagramClient {
-    pub fn new(env: &Env) -> Self {
+    pub fn new(env: &Env, hosts: Weak<Hosts>) -> Self {
         let (awaited, udp) = Default::default();
         let endpoints = Mutex::new(Endpoints { known: FxHashMap::default(), doubted_at: env.now() });
         let version = Protocol::of_this_build().version_at(env.level().build.level).into();
-        Self { env: env.clone(), encryption: Encryption::new(env), version, awaited, endpoints, udp }
+        Self { env: env.clone(), hosts, encryption: Encryption::new(env), version, awaited, endpoints, udp }
     }
 
     pub fn set_level(&self, level: Level) {
@@ -139,19 +143,28 @@ impl DatagramClient {
             .store(Protocol::of_this_build().version_at(level.min(self.env.level().build.level)), Relaxed);
     }
 
-    /// `None` for a write if too many are unanswered.
-    pub fn expect(&self, env: &Env, host: &Address, container: Option<ContainerId>) -> Option<Expected> {
-        self.expect_for(SentDatagram { id: DatagramId(env.random()), host: host.clone() }, container)
+    /// For a probe or a watch.
+    pub fn expect(&self, host: &Address) -> Expected {
+        let (id, (answer, receiver)) = (DatagramId(self.env.random()), oneshot::channel());
+        self.awaited.lock().others.insert(id, Waiter { host: host.clone(), answer, is_held: false });
+        self.expecting(SentDatagram { id, host: host.clone() }, receiver)
     }
 
-    /// The same, for a datagram that has its id already.
-    pub fn expect_for(&self, datagram: SentDatagram, container: Option<ContainerId>) -> Option<Expected> {
-        let mut waiters = self.awaited.lock();
-        (container.is_none() || waiters.has_room_for_write()).then(|| Expected {
-            answer: waiters.add(&datagram, container),
-            datagram,
-            awaited: self.awaited.clone(),
-        })
+    /// `times` are when it is sent, and when it will be late. `None` if too many are unanswered.
+    pub fn expect_write(
+        &self,
+        datagram: SentDatagram,
+        container: ContainerId,
+        times: (Instant, Instant),
+    ) -> Option<Expected> {
+        let (answer, receiver) = oneshot::channel();
+        let write = AwaitedWrite::new(datagram.clone(), container, times, Reply::Channel(answer));
+        self.awaited.lock().add_write(write, &self.env)?;
+        Some(self.expecting(datagram, receiver))
+    }
+
+    pub fn expecting(&self, datagram: SentDatagram, answer: oneshot::Receiver<Answer>) -> Expected {
+        Expected { datagram, answer, awaited: self.awaited.clone() }
     }
 
     pub fn prefetch(&self) {
@@ -160,17 +173,16 @@ impl DatagramClient {
         self.udp.lock().iter().for_each(|(udp, _)| prefetch(udp));
     }
 
-    /// Sends a write whose answer needs no future. With `None` nothing was sent, and the callback is never made.
-    pub fn send_with_callback(&self, bytes: &[u8], callback: Callback) -> Option<()> {
-        let (host, buffer) = (&callback.datagram.host, &mut [0; MAX_DATAGRAM_BYTES]);
+    /// Sends a write whose answer needs no future. With `None` nothing was sent, and its handler is never called.
+    pub fn send_write(&self, bytes: &[u8], write: AwaitedWrite) -> Option<()> {
+        let (host, buffer) = (&write.datagram.host, &mut [0; MAX_DATAGRAM_BYTES]);
         let to = self.known_endpoint(host)?;
         let bytes = &Datagram::in_version(self.version.load(Relaxed), bytes)?;
         let packet = self.encryption.encrypt(host, bytes, buffer)?;
         let open = self.udp.lock();
         let ((udp, _), mut waiters) = (open.as_ref()?, self.awaited.lock());
-        waiters.has_room_for_write().then_some(())?;
-        let Waiters { callbacks, waker, .. } = &mut *waiters;
-        callbacks.add(callback, waker.as_ref()?)?;
+        waiters.waker.as_ref()?;
+        waiters.add_write(write, &self.env)?;
         drop(waiters);
         udp.send(to, packet);
         Some(())
@@ -190,7 +202,8 @@ impl DatagramClient {
         SentDatagram { id, host }: &SentDatagram,
     ) -> Option<()> {
         let to = self.endpoint(env, host).await?;
-        if self.awaited.lock().by_id.contains_key(id) {
+        let is_awaited = |waiters: &Waiters| waiters.others.contains_key(id) || waiters.writes.contains(*id);
+        if is_awaited(&self.awaited.lock()) {
             self.send_to(env, bytes, host, to)?;
         }
         Some(())
@@ -209,31 +222,53 @@ impl DatagramClient {
         Some(())
     }
 
+    pub async fn enquire_after_watch(&self, env: &Env, watch: &SentDatagram) {
+        self.awaited.lock().silences.on_enquiry(&watch.host, env.now());
+        self.enquire(env, watch).await;
+    }
+
     /// Asks whether the host still holds a write or a watch. It may be silent because it has moved to another IP address.
     pub async fn enquire(&self, env: &Env, about: &SentDatagram) {
-        self.awaited.lock().silences.on_enquiry(&about.host, env.now());
         let enquiry = Datagram::Enquiry(about.id).encode(&[]).expect("an enquiry is small");
         self.send(env, &enquiry, about).await;
         let known = self.endpoints.lock().known.get(&about.host).copied();
-        if let Some((old, _)) = known.filter(|(_, at)| env.now() >= *at + ADDRESS_TRUSTED_FOR)
+        let is_confirmed = |old| {
+            let lately = env.now().checked_sub(ADDRESS_TRUSTED_FOR);
+            lately.and_then(|since| env.resolved_since(&about.host, since)) == Some(old)
+        };
+        if let Some((old, _)) =
+            known.filter(|&(old, at)| env.now() >= at + ADDRESS_TRUSTED_FOR && !is_confirmed(old))
             && self.look_up(env, &about.host).await.is_some_and(|found| found != old)
         {
             self.send(env, &enquiry, about).await;
         }
     }
 
-    /// Gives whether the host has said, since this was last asked, that it holds the write or the watch.
+    /// Gives whether the host has said, since this was last asked, that it holds the watch.
     pub fn take_held(&self, sent: &SentDatagram) -> bool {
-        self.awaited.lock().by_id.get_mut(&sent.id).is_some_and(|waiter| std::mem::take(&mut waiter.is_held))
+        self.awaited.lock().others.get_mut(&sent.id).is_some_and(|waiter| std::mem::take(&mut waiter.is_held))
+    }
+
+    /// See [`AwaitedWrites::review`]. This and the next are for the socket's task, which sets the timer afterwards.
+    pub fn review(&self, now: Instant, patience: &Patience, try_to_pay: impl FnMut() -> bool) -> Due {
+        let Waiters { writes, silences, .. } = &mut *self.awaited.lock();
+        writes.review(now, patience, silences, try_to_pay)
+    }
+
+    pub fn watch_again_by(&self, at: Instant) {
+        self.awaited.lock().writes.watch_again_by(at);
+    }
+
+    /// See [`AwaitedWrites::take_unpaid`].
+    pub fn take_unpaid(&self, now: Instant) -> Option<SentDatagram> {
+        let waiters = &mut *self.awaited.lock();
+        let enquiry = waiters.writes.take_unpaid(&mut waiters.silences, now);
+        waiters.set_timer(&self.env);
+        enquiry
     }
 
     pub fn are_all_silent(&self) -> bool {
         self.awaited.lock().silences.are_all_silent()
-    }
-
-    /// See [`Silences::asked_again`].
-    pub fn asked_again(&self, host: &Address) -> Option<Instant> {
-        self.awaited.lock().silences.asked_again(host)
     }
 
     /// A terminal's first write to each of a large cluster's hosts would otherwise wait for a lookup.
@@ -258,15 +293,21 @@ impl DatagramClient {
         Some(found)
     }
 
-    /// Stops waiting for those writes whose answers are no longer expected.
+    /// Stops waiting for those writes whose answers are no longer expected, and has the routes watched afresh for the rest.
     pub fn abandon(&self, is_in_vain: impl Fn(&Address, ContainerId) -> bool) {
         let mut waiters = self.awaited.lock();
-        waiters.by_id.retain(|_, it| !it.container.is_some_and(|container| is_in_vain(&it.host, container)));
-        let abandoned = waiters.callbacks.remove_if(|it| is_in_vain(&it.datagram.host, it.container));
+        let abandoned = waiters.writes.remove_if(|it| is_in_vain(&it.datagram.host, it.container));
+        waiters.writes.on_watches_ended();
+        waiters.set_timer(&self.env);
         drop(waiters);
-        for Callback { datagram, handler, .. } in abandoned {
-            let expected = Expected { datagram, answer: oneshot::channel().1, awaited: self.awaited.clone() };
-            // The caller holds a lock that the handler needs.
+        abandoned.into_iter().for_each(|write| self.give_up(write));
+    }
+
+    /// Tells whoever sent a write, which is no longer awaited, that no answer will come.
+    pub fn give_up(&self, write: AwaitedWrite) {
+        if let Reply::Handler(handler) = write.reply {
+            let expected = self.expecting(write.datagram, oneshot::channel().1);
+            // The caller may hold a lock that the handler needs.
             self.env.spawn(async move { handler.on_overdue(expected) }).detach();
         }
     }
@@ -293,7 +334,8 @@ impl DatagramClient {
         if open.is_none() {
             let udp: Arc<dyn DatagramSocket> =
                 env.open_datagram_socket(DatagramRole::Calling(to)).ok()?.into();
-            let receiver = Receiver { awaited: self.awaited.clone(), closings: self.awaited.lock().closings };
+            let (awaited, closings) = (self.awaited.clone(), self.awaited.lock().closings);
+            let receiver = Receiver { env: env.clone(), hosts: self.hosts.clone(), awaited, closings };
             let answers = hand_out_answers(udp.clone(), self.encryption.clone(), receiver);
             *open = Some((udp, env.spawn(answers)));
         }
@@ -302,37 +344,66 @@ impl DatagramClient {
 }
 
 /// The socket's task's hold on the waiters.
-#[derive(Default)]
 struct Receiver {
+    env: Env,
+    hosts: Weak<Hosts>,
     awaited: Awaited,
     closings: u64,
 }
 
 impl Receiver {
-    /// Turns the callbacks that are overdue into waiters.
-    fn poll_callbacks(&self, cx: &mut Context<'_>) {
-        let mut waiters = self.awaited.lock();
-        if waiters.closings != self.closings {
-            return;
+    /// Has the writes reviewed if that is due, and the task woken when it next is.
+    fn poll_review(&self, cx: &mut Context<'_>) {
+        let is_due = |cx: &mut Context<'_>| {
+            let mut waiters = self.awaited.lock();
+            waiters.closings == self.closings && {
+                waiters.waker.get_or_insert_with(|| cx.waker().clone()).clone_from(cx.waker());
+                waiters.poll_timer(&self.env, cx)
+            }
+        };
+        if is_due(cx)
+            && let Some(hosts) = self.hosts.upgrade()
+        {
+            hosts.review_writes();
+            if is_due(cx) {
+                cx.waker().wake_by_ref();
+            }
         }
-        waiters.waker.get_or_insert_with(|| cx.waker().clone()).clone_from(cx.waker());
-        let overdue = waiters.callbacks.take_overdue(cx).into_iter().map(|it| {
-            let answer = waiters.add(&it.datagram, Some(it.container));
-            (it.handler, Expected { datagram: it.datagram, answer, awaited: self.awaited.clone() })
-        });
-        let overdue = Vec::from_iter(overdue);
+    }
+
+    fn hand_out(&self, mut answer: Answer) {
+        let mut waiters = self.awaited.lock();
+        let Some(write) = waiters.writes.take_answered(answer.id, || self.env.now()) else {
+            if let Some(waiter) = waiters.others.remove(&answer.id) {
+                waiters.silences.on_heard(&waiter.host);
+                drop(waiters);
+                waiter.answer.send(answer).ok();
+            }
+            return;
+        };
+        let AwaitedWrite { datagram, container, sent, reply, .. } = write;
+        waiters.silences.on_heard(&datagram.host);
         drop(waiters);
-        overdue.into_iter().for_each(|(handler, expected)| handler.on_overdue(expected));
+        match reply {
+            Reply::Channel(channel) => _ = channel.send(answer),
+            Reply::Handler(handler) => {
+                prefetch(&handler);
+                prefetch(handler.hosts());
+                let successors = std::mem::take(&mut answer.successors);
+                let written = handler.hosts().accept(&datagram.host, container, answer, false, sent);
+                handler.on_answer(datagram.id, written, successors);
+            }
+        }
     }
 }
 
-/// A callback keeps its client alive, and would do so for ever once the runtime had been shut down.
+/// A handler keeps its client alive, and would do so for ever once the runtime had been shut down.
 impl Drop for Receiver {
     fn drop(&mut self) {
         let mut waiters = self.awaited.lock();
-        let _callbacks = (waiters.closings == self.closings).then(|| {
-            waiters.waker = None;
-            std::mem::take(&mut waiters.callbacks)
+        let _writes = (waiters.closings == self.closings).then(|| {
+            (waiters.waker, waiters.timer) = (None, None);
+            std::mem::take(&mut waiters.writes)
         });
         drop(waiters);
     }
@@ -340,40 +411,18 @@ impl Drop for Receiver {
 
 async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, receiver: Receiver) {
     let Ok(mut arrivals) = udp.arrivals() else { return };
-    let awaited = &receiver.awaited;
-    let hand_out = |mut answer: Answer| {
-        let mut waiters = awaited.lock();
-        if let Some(Callback { datagram, container, sent, handler, .. }) = waiters.callbacks.remove(answer.id)
-        {
-            waiters.silences.on_heard(&datagram.host);
-            drop(waiters);
-            prefetch(&handler);
-            prefetch(handler.hosts());
-            let successors = std::mem::take(&mut answer.successors);
-            let written = handler.hosts().accept(&datagram.host, container, answer, false, sent);
-            return handler.on_answer(datagram.id, written, successors);
-        }
-        waiters.on_heard(answer.id);
-        let waiter = waiters.by_id.remove(&answer.id);
-        drop(waiters);
-        waiter.map(|waiter| waiter.answer.send(answer).is_ok());
-    };
+    let (awaited, env) = (&receiver.awaited, &receiver.env);
     let mut take = |packet: &mut [u8], _| match encryption.decrypt(packet).map(Datagram::decode) {
-        Some(Ok((Datagram::Answer(answer), _))) => hand_out(answer),
-        Some(Ok((Datagram::Answers(answers), _))) => answers.into_iter().for_each(hand_out),
-        Some(Ok((Datagram::Held(id), _))) => {
-            awaited.lock().on_heard(id).into_iter().for_each(|it| it.is_held = true)
-        }
-        Some(Ok((Datagram::NotHeld(id), _))) => {
-            let watchers = awaited.lock().on_heard(id).map(|it| std::mem::take(&mut it.not_held));
-            watchers.into_iter().flatten().for_each(|watcher| _ = watcher.send(()));
-        }
+        Some(Ok((Datagram::Answer(answer), _))) => receiver.hand_out(answer),
+        Some(Ok((Datagram::Answers(answers), _))) => answers.into_iter().for_each(|it| receiver.hand_out(it)),
+        Some(Ok((Datagram::Held(id), _))) => awaited.lock().on_word(id, true, env.now()),
+        Some(Ok((Datagram::NotHeld(id), _))) => awaited.lock().on_word(id, false, env.now()),
         _ => {}
     };
     let mut arrival = |cx: &mut Context<'_>| {
         // An answer that has arrived is not overdue, however long this process has been paused.
         let arrival = arrivals.poll_next_unpin(cx);
-        arrival.is_pending().then(|| receiver.poll_callbacks(cx));
+        arrival.is_pending().then(|| receiver.poll_review(cx));
         arrival
     };
     while poll_fn(&mut arrival).await.is_some() {
@@ -382,14 +431,18 @@ async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, 
         // Anyone can send to this port, and must not be able to keep the application's thread here.
         while udp.take_batch(&mut take) {
             tokio::task::yield_now().await;
-            lazy(|cx| receiver.poll_callbacks(cx)).await;
+            lazy(|cx| receiver.poll_review(cx)).await;
         }
     }
 }
 
 impl Drop for Expected {
     fn drop(&mut self) {
-        self.awaited.lock().by_id.remove(&self.datagram.id);
+        let (id, mut waiters) = (self.datagram.id, self.awaited.lock());
+        if waiters.others.remove(&id).is_none() && waiters.writes.contains(id) {
+            waiters.writes.remove_if(|it| it.datagram.id == id);
+            waiters.waker.iter().for_each(Waker::wake_by_ref);
+        }
     }
 }
 
@@ -397,7 +450,6 @@ impl Drop for Expected {
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-    use futures::FutureExt;
     use futures::stream::{self, BoxStream};
 
     use super::*;
@@ -422,7 +474,9 @@ mod tests {
     #[tokio::test]
     async fn a_flood_of_datagrams_leaves_other_tasks_their_turns() {
         let udp = Arc::new(Flooded(AtomicUsize::new(0)));
-        assert_eq!(hand_out_answers(udp.clone(), Encryption::NONE, Receiver::default()).now_or_never(), None);
+        let receiver =
+            Receiver { env: Env::real(), hosts: Weak::new(), awaited: Arc::default(), closings: 0 };
+        assert_eq!(hand_out_answers(udp.clone(), Encryption::NONE, receiver).now_or_never(), None);
         assert!(udp.0.load(Relaxed) < FLOOD / 10);
     }
 }

@@ -3,9 +3,6 @@
 //! A write that is slow is not sent again, or a throttled store would be sent everything over and over. The client
 //! asks the host whether it still holds the write, and watches the routes. It gives the write up, to be sent anew,
 //! once it is known to be lost, its container has moved, or the host has been silent for a timeout.
-//!
-//! A container that is slow makes all its writes late, and checking on one costs several times as much as sending it. So
-//! only one is checked on, and the others *follow* it. A move or a silence ends them all together.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -18,16 +15,16 @@ use anabranch_wire::datagram::{
     Answer, Datagram, DatagramId, MAX_DATAGRAM_BYTES, are_named, is_reliable, suits,
 };
 use bytes::Bytes;
-use parking_lot::Mutex;
+use futures::future::OptionFuture;
 
 use super::StoreClock;
-use super::budget::{Priority, Purpose};
-use super::callbacks::{AnswerHandler, Callback};
+use super::awaited_writes::{AnswerHandler, AwaitedWrite, Reply};
+use super::budget::Purpose;
 use super::datagram_client::{Expected, SentDatagram};
 use super::health::Circuit;
 use super::watches::{Connect, Interest};
 use super::{Hosts, State};
-use crate::tuning::{DATAGRAM_LATE_AFTER, LATE_AFTER, LONGEST_UNCHECKED_WAIT};
+use crate::tuning::DATAGRAM_LATE_AFTER;
 
 thread_local! {
     /// A thread's clients share it, so it stays in the processor's cache.
@@ -82,8 +79,8 @@ impl Hosts {
     ) -> Option<impl Future<Output = Result<Written>> + use<>> {
         let (now, container) = (self.env.now(), appends[0].container);
         let (unsent, expected) = DATAGRAM.with_borrow_mut(|datagram| {
-            let (sent, _) = self.prepare_write(appends, events, now, datagram)?;
-            let expected = self.post.expect_for(sent, Some(container))?;
+            let (sent, late_at) = self.prepare_write(appends, events, now, datagram)?;
+            let expected = self.post.expect_write(sent, container, (now, late_at))?;
             let is_sent = self.post.send_now(&self.env, datagram, &expected.datagram.host).is_some();
             Some(((!is_sent).then(|| datagram.clone()), expected))
         })?;
@@ -101,9 +98,10 @@ impl Hosts {
         DATAGRAM.with_borrow_mut(|bytes| {
             let (datagram, late_at) =
                 self.prepare_write(&[append], std::slice::from_ref(event), sent, bytes)?;
-            let (id, container) = (datagram.id, append.container);
-            let callback = Callback { datagram, container, sent, late_at, handler };
-            self.post.send_with_callback(bytes, callback).map(|()| id)
+            let write =
+                AwaitedWrite::new(datagram, append.container, (sent, late_at), Reply::Handler(handler));
+            let id = write.datagram.id;
+            self.post.send_write(bytes, write).map(|()| id)
         })
     }
 
@@ -145,13 +143,19 @@ impl Hosts {
         self: Arc<Self>,
         unsent: Option<Vec<u8>>,
         container: ContainerId,
-        expected: Expected,
+        mut expected: Expected,
         is_named: bool,
         sent: Instant,
     ) -> Result<Written> {
-        let owner = expected.datagram.host.clone();
-        match self.exchange(unsent, container, expected, sent).await {
-            Some(answer) => Ok(self.accept(&owner, container, answer, is_named, sent)),
+        let sending = unsent.map(|bytes| Box::pin(self.send_slowly(bytes, expected.sent(), sent)));
+        let answer = tokio::select! {
+            biased;
+            answer = expected.answer() => answer,
+            Some(()) = OptionFuture::from(sending) => None,
+        };
+        let owner = &expected.datagram.host;
+        match answer {
+            Some(answer) => Ok(self.accept(owner, container, answer, is_named, sent)),
             None => {
                 self.env.count("datagram_unanswered");
                 Err(Error::Interrupted(format!("{owner} did not answer a datagram")))
@@ -161,7 +165,7 @@ impl Hosts {
 
     /// Returns whether the host has answered.
     pub(super) async fn probe(&self, host: &Address) -> bool {
-        let Some(mut expected) = self.post.expect(&self.env, host, None) else { return false };
+        let mut expected = self.post.expect(host);
         self.env.count("datagram_probe");
         self.post.look_up_again(host);
         let probe = Datagram::Probe(expected.datagram.id).encode(&[]).expect("a probe is small");
@@ -175,110 +179,12 @@ impl Hosts {
         true
     }
 
-    async fn exchange(
-        self: &Arc<Self>,
-        unsent: Option<Vec<u8>>,
-        container: ContainerId,
-        mut expected: Expected,
-        sent: Instant,
-    ) -> Option<Answer> {
-        if unsent.is_none()
-            && let Some(outcome) = self.follow_checked_write(&mut expected, container, sent).await
-        {
-            return outcome;
+    /// Sends a write to a host whose address must first be looked up. Returns only if it cannot be sent.
+    async fn send_slowly(&self, bytes: Vec<u8>, datagram: SentDatagram, sent: Instant) {
+        if self.post.send(&self.env, &bytes, &datagram).await.is_some() {
+            return std::future::pending().await;
         }
-        let exchange = async {
-            match unsent {
-                Some(datagram) => Box::pin(self.post.exchange(&self.env, &datagram, &mut expected)).await,
-                None => expected.answer().await,
-            }
-        };
-        let late_at = sent + self.state.lock().health.late_after(DATAGRAM_LATE_AFTER);
-        match self.env.timeout(late_at.saturating_duration_since(self.env.now()), exchange).await {
-            Some(None) => {
-                let (state, owner) = (&mut *self.state.lock(), &expected.datagram.host);
-                // Unless it has been abandoned, it could not even be sent.
-                if state.routing.owner(container) == Some(owner) && self.env.now() >= state.offline_until {
-                    state.health.on_datagram_lost(owner, sent, self.env.now());
-                }
-                None
-            }
-            Some(answer) => answer,
-            None => Box::pin(self.await_late_answer(expected, container, sent)).await,
-        }
-    }
-
-    /// `None` if the write must look after itself.
-    async fn follow_checked_write(
-        &self,
-        expected: &mut Expected,
-        container: ContainerId,
-        sent: Instant,
-    ) -> Option<Option<Answer>> {
-        let mut too_long = None;
-        loop {
-            let was_lost = expected.follow(container)?;
-            tokio::select! {
-                biased;
-                answer = expected.answer() => return Some(answer),
-                // Writes are often lost together, and must not find that out one after another.
-                was_lost = was_lost => was_lost.err()?,
-                () = too_long.get_or_insert_with(|| self.env.sleep_until(sent + LONGEST_UNCHECKED_WAIT)) => return None,
-            };
-        }
-    }
-
-    async fn await_late_answer(
-        self: &Arc<Self>,
-        mut expected: Expected,
-        container: ContainerId,
-        sent: Instant,
-    ) -> Option<Answer> {
-        if let Some(outcome) = self.follow_checked_write(&mut expected, container, sent).await {
-            return outcome;
-        }
-        let (env, write, asked_at) = (&self.env, expected.sent(), Mutex::new(sent));
-        let (owner, not_held) = (&write.host, expected.begin_check(container));
-        let answer = async {
-            tokio::select! {
-                biased;
-                answer = expected.answer() => return answer,
-                _ = not_held => {}
-                () = self.until_silent(owner, container, sent) => {
-                    self.on_silence(owner, container, sent);
-                    return None;
-                }
-                never = self.keep_enquiring(&write, container, sent, &asked_at) => match never {},
-            }
-            // A host no longer holds a write that it has answered, and its word of that can overtake the answer. So
-            // the answer gets half a round trip more. The enquiry's own says nothing if either side was paused in it.
-            let (now, asked_at) = (env.now(), *asked_at.lock());
-            let window = ((now - asked_at) / 2).min(self.state.lock().health.loss_timeout(now));
-            let answer = env.timeout(window, expected.answer()).await.flatten();
-            // A loss on a congested path is no reason to use a connection, which would take more packets.
-            if answer.is_none() && now < asked_at + LATE_AFTER {
-                self.budget.refund(Purpose::Enquiry);
-                self.state.lock().health.on_datagram_lost(owner, sent, now);
-            }
-            answer
-        };
-        let has_moved = |state: &State| (state.routing.owner(container) != Some(owner)).then_some(());
-        let interest = Interest { suspect: owner, since: sent, connect: Connect::Never };
-        self.unless_moved(interest, has_moved, answer).await.ok().flatten()
-    }
-
-    fn on_silence(&self, owner: &Address, container: ContainerId, sent: Instant) {
-        let (State { health, watches, .. }, now) = (&mut *self.state.lock(), self.env.now());
-        watches.discount(owner, now);
-        // If the other hosts find it late too, this client's network is not at fault, and a relay would do no better.
-        if self.delays.get(now).of(container).is_zero() {
-            health.on_timeout(owner, health.timeout(now), now);
-            match self.post.are_all_silent() || self.budget.try_spend(Purpose::Hedge, Priority::Optional) {
-                true => health.stop_datagrams(owner, now),
-                false => health.on_datagram_lost(owner, sent, now),
-            }
-        }
-        self.post.abandon(|host, _| host == owner);
+        self.state.lock().health.on_datagram_lost(&datagram.host, sent, self.env.now());
     }
 
     pub(super) fn accept(

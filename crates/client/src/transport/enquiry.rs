@@ -1,22 +1,21 @@
-//! Decides when to ask a host whether it still holds a write that was sent as a datagram, and when it is silent.
+//! Checks on the datagram writes that are late: asks their hosts after them, watches the routes, and finds out silence.
 //!
-//! A lost packet should be found out within a tenth of a second. But a slow host makes every write late, and asking after
-//! them all would make it slower still. So each write is asked after once early, and then seldom, from the budget.
-//! Every wait here is longer by the delay that the cluster has told the client to expect. See [`anabranch_wire::delays`].
+//! [`awaited_writes`](super::awaited_writes) says when. Enquiries are paid for from the budget, and every wait is longer
+//! by the delay that the cluster has told the client to expect. See [`anabranch_wire::delays`].
 
-use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_model::{Address, ContainerId};
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
 
-use super::Hosts;
-use super::budget::{Priority, Purpose, jittered};
+use super::awaited_writes::{Due, Patience};
+use super::budget::{Priority, Purpose};
 use super::datagram_client::SentDatagram;
-use crate::tuning::{
-    ENQUIRY_SPACING, LATE_AFTER, LATE_FLOOR, PROBE_INTERVAL, SILENT_OWNER_PAUSES, SLOW_PING,
-};
+use super::watches::{Connect, Interest};
+use super::{Hosts, State};
+use crate::tuning::{ENQUIRY_SPACING, LATE_AFTER, LATE_FLOOR, LONGEST_LONE_WAIT};
 
 /// The enquiries that have gone unanswered since each host was last heard, and since any was.
 #[derive(Default)]
@@ -61,58 +60,83 @@ impl Silences {
 }
 
 impl Hosts {
-    /// It has a limit, since a host that its peers find silent may yet be serving this client.
-    fn expected_delay(&self, container: ContainerId, now: Instant) -> Duration {
-        self.delays.get(now).of(container).min(self.state.lock().health.longest_pause() * SILENT_OWNER_PAUSES)
-    }
-
-    /// Keeps the time of the latest enquiry in `asked_at`.
-    pub(super) async fn keep_enquiring(
-        &self,
-        write: &SentDatagram,
-        container: ContainerId,
-        sent: Instant,
-        asked_at: &Mutex<Instant>,
-    ) -> Infallible {
-        let mut is_held = false;
-        let share = jittered(PROBE_INTERVAL, &self.env).div_duration_f64(PROBE_INTERVAL);
-        loop {
-            let (now, last) = (self.env.now(), *asked_at.lock());
-            is_held |= self.post.take_held(write);
-            let (due, timeout) = {
-                let health = &self.state.lock().health;
-                let pause = match is_held {
-                    true => (last - sent).min(health.longest_pause()).max(PROBE_INTERVAL),
-                    false => (3 * (last - sent)).min(health.timeout(now) / 2),
-                };
-                (last + pause.mul_f64(share).max(health.loss_timeout(now)), health.timeout(now))
-            };
-            let due = due + self.expected_delay(container, now);
-            if now < due {
-                // The round trip or the delay may be found to be shorter meanwhile.
-                self.env.sleep_until(due.min(now + PROBE_INTERVAL)).await;
-                continue;
+    pub(super) fn review_writes(self: &Arc<Self>) {
+        let now = self.env.now();
+        let try_to_pay = || self.budget.try_spend(Purpose::Enquiry, Priority::Optional);
+        let Due { enquiries, unpaid, lost, silent, suspects, overdue } =
+            self.post.review(now, &self.patience(now), try_to_pay);
+        for (handler, datagram, answer) in overdue {
+            handler.on_overdue(self.post.expecting(datagram, answer));
+        }
+        for (write, is_prompt) in lost {
+            // A loss on a congested path is no reason to use a connection, which would take more packets.
+            if is_prompt {
+                self.budget.refund(Purpose::Enquiry);
+                self.state.lock().health.on_datagram_lost(&write.datagram.host, write.sent, now);
             }
-            if self.budget.spend_by(Purpose::Enquiry, last + timeout, Priority::Normal).await {
-                // The answers that have earned it may be the first of a backlog that is clearing.
-                self.env.sleep(LATE_FLOOR).await;
-            }
-            (is_held, *asked_at.lock()) = (false, self.env.now());
-            self.env.count("datagram_enquiry");
-            self.env.timeout(LATE_AFTER, self.post.enquire(&self.env, write)).await;
+            self.post.give_up(write);
+        }
+        for (host, container, sent) in &silent {
+            self.on_silence(host, *container, *sent);
+        }
+        for (suspect, since) in suspects.iter().filter(|(it, _)| silent.iter().all(|(host, ..)| host != it)) {
+            self.post.watch_again_by(self.watch_routes(Interest {
+                suspect,
+                since: *since,
+                connect: Connect::Never,
+            }));
+        }
+        for write in enquiries {
+            self.spawn(self.clone().enquire_after(write));
+        }
+        if let Some(no_longer_wanted) = unpaid {
+            self.spawn(self.clone().pay_for_enquiry(no_longer_wanted));
         }
     }
 
-    /// Returns once a write that was `sent` then has waited for a timeout, and its host has ignored enquiries for long.
-    pub(super) async fn until_silent(&self, host: &Address, container: ContainerId, sent: Instant) {
-        loop {
-            let now = self.env.now();
-            let timeout = self.state.lock().health.timeout(now);
-            let confirmed_at = self.post.asked_again(host).map_or(now + SLOW_PING, |at| at + timeout / 2);
-            match confirmed_at.max(sent + timeout) + self.expected_delay(container, now) {
-                due if due <= now => return,
-                due => self.env.sleep_until(due.min(now + PROBE_INTERVAL)).await,
+    fn patience(&self, now: Instant) -> Patience {
+        let health = &self.state.lock().health;
+        Patience {
+            timeout: health.timeout(now),
+            loss_timeout: health.loss_timeout(now),
+            longest_pause: health.longest_pause(),
+            delays: self.delays.get(now),
+            longest_handled: LONGEST_LONE_WAIT.min(self.settings.write_deadline.unwrap_or(Duration::MAX) / 2),
+        }
+    }
+
+    async fn enquire_after(self: Arc<Self>, write: SentDatagram) {
+        self.env.count("datagram_enquiry");
+        self.env.timeout(LATE_AFTER, self.post.enquire(&self.env, &write)).await;
+    }
+
+    async fn pay_for_enquiry(self: Arc<Self>, no_longer_wanted: oneshot::Receiver<()>) {
+        let paid = async {
+            self.budget.spend(Purpose::Enquiry, Priority::Normal).await;
+            // The answers that have earned it may be the first of a backlog that is clearing.
+            self.env.sleep(LATE_FLOOR).await;
+        };
+        tokio::select! {
+            biased;
+            _ = no_longer_wanted => return,
+            () = paid => {}
+        }
+        if let Some(write) = self.post.take_unpaid(self.env.now()) {
+            self.enquire_after(write).await;
+        }
+    }
+
+    fn on_silence(&self, owner: &Address, container: ContainerId, sent: Instant) {
+        let (State { health, watches, .. }, now) = (&mut *self.state.lock(), self.env.now());
+        watches.discount(owner, now);
+        // If the other hosts find it late too, this client's network is not at fault, and a relay would do no better.
+        if self.delays.get(now).of(container).is_zero() {
+            health.on_timeout(owner, health.timeout(now), now);
+            match self.post.are_all_silent() || self.budget.try_spend(Purpose::Hedge, Priority::Optional) {
+                true => health.stop_datagrams(owner, now),
+                false => health.on_datagram_lost(owner, sent, now),
             }
         }
+        self.post.abandon(|host, _| host == owner);
     }
 }

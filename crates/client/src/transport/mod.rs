@@ -1,8 +1,8 @@
 //! The client's connections, and its requests through them. Nothing here runs while no request is waiting.
 //!
 //! A request is given a [`Route`] here, and `await_reply` waits for its reply. A small write may go by `datagrams` instead.
-//! One that has failed waits in `backoff`. All three wait in the one loop of `attempt`, while `watches` bring news of
-//! moves. `ping` and `enquiry` check on a late request, and if failures last, `search` asks every known address.
+//! One that has failed waits in `backoff`. Calls wait in the one loop of `attempt`, and datagrams in `awaited_writes`, while
+//! `watches` bring news of moves. `ping` and `enquiry` check on a late request, and if failures last, `search` asks every known address.
 //! `cut_off` leaves a gateway that has lost the other hosts.
 //!
 //! Everything beyond a request's first try is paid for from `budget`, so trouble makes a client's traffic fall.
@@ -13,9 +13,9 @@
 mod any_call;
 mod attempt;
 mod await_reply;
+mod awaited_writes;
 mod backoff;
 mod budget;
-mod callbacks;
 mod changes;
 mod cut_off;
 mod datagram_client;
@@ -55,10 +55,10 @@ use crate::Settings;
 use crate::tuning::{LATE_AFTER, NEVER, PROBE_INTERVAL, STALE_AFTER, UNUSED_CONNECTION_KEPT_FOR};
 use any_call::{AnyCall, PendingCall};
 pub use await_reply::Wait;
+pub use awaited_writes::AnswerHandler;
 pub use backoff::{Resume, Retries, Sent};
 pub use budget::Purpose;
 use budget::{Budget, Priority};
-pub use callbacks::AnswerHandler;
 use datagram_client::DatagramClient;
 pub use datagram_client::Expected;
 use health::{Circuit, Health};
@@ -251,7 +251,7 @@ impl Hosts {
             slow_gateway: None,
         };
         let (state, waits) = (Mutex::new(state), Waits::new(env));
-        let hosts = Arc::new(Self {
+        let hosts = Arc::new_cyclic(|hosts| Self {
             env: env.clone(),
             cluster: Arc::new(settings.cluster.map_or_else(OnceLock::new, OnceLock::from)),
             settings,
@@ -260,7 +260,7 @@ impl Hosts {
             delays: KnownDelays::default(),
             bypass_rank: env.random_fraction(),
             state,
-            post: DatagramClient::new(env),
+            post: DatagramClient::new(env, hosts.clone()),
             has_prepared_datagrams: AtomicBool::new(false),
             routes_version: AtomicU64::new(0),
             routes_changed: Notify::new(),

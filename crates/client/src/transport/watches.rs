@@ -240,7 +240,7 @@ impl Hosts {
         left_at: Instant,
     ) {
         let (Self { env, post, .. }, WatchRoutes { known: known_routes, wait_ms }) = (&*self, request);
-        let Some(mut expected) = post.expect(env, &host, None) else { return };
+        let mut expected = post.expect(&host);
         let (watch, lasts) = (expected.sent(), Duration::from_millis(wait_ms.into()));
         let datagram = Datagram::WatchRoutes { id: watch.id, cluster, known_routes, wait_ms };
         post.send(env, &datagram.encode(&[WATCH_PADDING]).expect("a watch is small"), &watch).await;
@@ -248,7 +248,7 @@ impl Hosts {
             if lasts > SHORTEST_WATCH && self.budget.try_spend(Purpose::Enquiry, Priority::Vital) {
                 // The enquiry must not overtake the watch.
                 env.sleep(LATE_FLOOR).await;
-                post.enquire(env, &watch).await;
+                post.enquire_after_watch(env, &watch).await;
                 env.sleep_until(left_at + SHORTEST_WATCH - SLOW_PING).await;
                 if post.take_held(&watch) {
                     self.state.lock().watches.set_end(left_at, left_at + lasts);

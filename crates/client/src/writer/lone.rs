@@ -3,7 +3,7 @@
 //! Such a client has been idle, so each line of code and data that it touches is a cache miss. A lone write is therefore
 //! sent by its caller and acknowledged by the socket's task, with no queue, lane or task of its own.
 //!
-//! This path knows only success. On any other news, or none in time, all the writer's lone writes are *enqueued*: they
+//! This path knows only success. On any other news, or none for a second, all the writer's lone writes are *enqueued*: they
 //! become the lanes that would have sent the very same appends. So a writer has lone writes or a queue, and never both.
 //! As with lanes, no two of its lone writes overlap in keys.
 

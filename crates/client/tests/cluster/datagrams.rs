@@ -208,6 +208,38 @@ fn only_one_of_a_slow_containers_late_writes_is_checked_on() {
     });
 }
 
+/// How many timers a terminal sets in five seconds in which the store answers none of its writes.
+fn timers_while_waiting_for(writes: u64) -> usize {
+    let timers = std::cell::Cell::new(0);
+    run_with(true, 3, 3, async |cluster| {
+        cluster.stream("events", 6).await;
+        let (meter, env) = Meter::on(cluster.world.node("terminal").env());
+        let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
+        trickle(&cluster, &stream, 0..10).await;
+        let stall =
+            |stalled| ["log-0", "log-1", "log-2"].map(|it| cluster.world.node(it).disk().stall(stalled));
+        stall(true);
+        let mut acks = Vec::new();
+        for number in 10..10 + writes {
+            acks.push(stream.writer().write(key(number), payload(number)).await.unwrap());
+            cluster.world.sleep(SECOND / writes as u32).await;
+        }
+        cluster.world.sleep(2 * SECOND).await;
+        let before = meter.timers();
+        cluster.world.sleep(5 * SECOND).await;
+        timers.set(timers.get().max(meter.timers() - before));
+        stall(false);
+        try_join_all(acks).await.unwrap();
+    });
+    timers.get()
+}
+
+#[test]
+fn a_backlog_of_late_writes_wakes_a_client_no_more_than_a_few_do() {
+    let [few, many] = [20, 200].map(timers_while_waiting_for);
+    assert!(many < 2 * few && many < 150, "{few} timers for a few, and {many} for many");
+}
+
 #[test]
 fn writes_that_are_lost_together_are_found_out_together() {
     run_with(true, 3, 3, async |cluster| {

@@ -3,7 +3,7 @@ use std::ops::Range;
 use anabranch_client::{AbortReason, Error, ScalePlan, Stream, Transaction, TxnStatus};
 
 use crate::events::{key, payload, read, require_exactly};
-use crate::rig::run;
+use crate::rig::{run, run_on};
 use crate::{MILLISECOND, SECOND};
 
 async fn add(transaction: &mut Transaction, stream: &Stream, numbers: Range<u64>) {
@@ -135,7 +135,7 @@ fn a_transaction_may_be_far_larger_than_its_buffer() {
 
 #[test]
 fn connections_to_hosts_that_its_transactions_no_longer_call_are_closed_and_the_others_kept() {
-    run(9, async |cluster| {
+    run_on(9, 2, async |cluster| {
         let (wide, narrow) = (cluster.stream("wide", 12).await, cluster.stream("narrow", 1).await);
         let (client, node) = (cluster.client("user").await, cluster.world.node("user"));
         let commit_to = async |stream: &Stream| {

@@ -1,0 +1,51 @@
+# Subsets: a stage's output on a share of the hosts
+
+## The problem
+
+A stage that changes its keys writes to every segment in every transaction. With every stream on every host, a transaction made 303 calls among 300 simulated hosts, of 10 KB each. On the machines that we can get, [a call costs as much as 60 KB](eighty-secure-hosts.md#what-the-machines-network-costs). Each host would also keep a socket for each of 12,000 workers.
+
+## The options
+
+Only the last was built. The others were reasoned about.
+
+| option | why not |
+| --- | --- |
+| A tier that combines workers' output, or shadows at any host | Every byte would travel twice |
+| A setting for each stream | The default would stay wrong |
+| Narrow when a stream is made, and widen when a writer opens it | The terminals' stream would be scaled just as its first writers came, and all 80,000 clients would fetch a new map |
+| Fixed bands of 50 hosts | Three streams on four bands leave one idle |
+| Shares by measured load alone | Each stage lags the one before by a commit interval. For half a minute the first would seem to need half the cluster, and all would move twice more at the peak |
+| Shares by numbers of segments alone | A stage that drops nine events in ten would keep a third of the hosts for good |
+| **The streams' present proportions, until a minute of load is known** | Kept. It needs no record: a new leader finds the same subsets, since those are the proportions |
+
+[The manual](../docs/internals/transactions.md#subsets-of-a-large-cluster) has the rules. Clusters of up to 100 hosts are left alone, since nothing could be measured there, and a stage can catch up on all their hosts.
+
+## What it gives
+
+`each_of_three_stages_on_300_hosts_calls_a_third_of_them` has 36 workers, each as busy as one of Fenwick's, and an audit stream.
+
+| on 300 simulated hosts | one stream on all | three on subsets, and the audit stream |
+| --- | --- | --- |
+| calls for each transaction | 303 | 110 |
+| log bytes for each byte of output | under 0.3 | 0.10 |
+
+The four streams moved once each. For 150 hosts, the policy's own tests give 46 hosts to each output and 12 to the audit stream.
+
+## What it costs
+
+- **A lone stage still calls every host.** A fixed cap would leave hosts idle, and the rule for hot hosts would undo it.
+- **A container's stand-in is seldom in its stream's subset.** So after a zone's loss each worker dials about half as many hosts again, when it next sends.
+- **A wrong first guess stands for a minute.** A stream can then have up to three times its part of the load on each of its hosts.
+- Subsets are chosen one after another, so a few hosts may get two outputs while others get none. In the tests it is one of 180 at most.
+
+## Wrong guesses
+
+- That ties between zones did not matter. Three subsets of 46 each took their odd host from the first zone, which then had none left for the audit stream.
+- That rounding to the nearest host was fair. The parts then added up to one more than all, and a host carried two outputs.
+
+## The leader
+
+Subsets cut its orders to a third, and leave its shadows as they were. Six real hosts with 19 containers each stood for a subset, with 512 segments. At 150 commits a second, each of about 400 shadows and 114 orders, the leader used 0.25 of a core of a crowded machine. That is one run, of the build before this work.
+About half went on the state and its encoding, and half on messages. No function had over 4%. `fenwick-double.toml` has four times the commits, so **half a core is not shown, and by that arithmetic is missed.**
+
+A commit's orders are now counted once for each stream, and its outcome is announced when it changes, and not after every merge. What would remove the cost is one length for each container in a receipt, and one list of decisions in place of a queue for each container. That changes the commit's protocol, and was not begun.
