@@ -159,8 +159,11 @@ impl OrderDispatcher {
             for (container, last, logged) in ends {
                 let order_sender = self.order_senders.entry(container).or_default();
                 let before = order_sender.durable;
-                let orders = queues.get(container).into_iter().flat_map(|it| it.between(before, last));
-                order_sender.note_durable(orders, journal.state());
+                if before < last
+                    && let Some(queue) = queues.get(container)
+                {
+                    order_sender.note_durable(queue.between(before, last), journal.state());
+                }
                 (order_sender.durable, order_sender.logged) = (last, logged);
             }
             assign.into_iter().for_each(|assign| self.reroute(assign));
@@ -292,8 +295,13 @@ impl OrderDispatcher {
     pub fn dispatch(&mut self, state: &State, now: Instant) -> Option<Instant> {
         let (wait, weight) = (self.pace.wait_until(now), self.context.settings.limits.batch_weight);
         let mut later = self.next_round(now);
+        // This is done in every turn, so the two maps are gone through side by side.
+        let mut order_senders = self.order_senders.iter_mut().peekable();
         for (container, queue) in state.queues.iter() {
-            let Some(order_sender) = self.order_senders.get_mut(&container) else { continue };
+            while order_senders.next_if(|(other, _)| **other < container).is_some() {}
+            let Some((_, order_sender)) = order_senders.next_if(|(other, _)| **other == container) else {
+                continue;
+            };
             if self
                 .salvage_delivers
                 .is_some_and(|delivers| !delivers || order_sender.is_in_step == Some(false))

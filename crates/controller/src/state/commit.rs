@@ -198,7 +198,10 @@ impl State {
         }
         for of_stream in named.chunk_by(|a, b| a.stream.id() == b.stream.id()) {
             let takes_merges = self.takes_merges(txn, of_stream[0].stream.id(), bounds);
-            if let Some(obstacle) = of_stream.iter().find_map(|it| obstacle_to(it, &takes_merges)) {
+            // Neighbouring segments are mostly in one container.
+            let mut with_room = None;
+            let mut has_room = |it| with_room.replace(it) == Some(it) || takes_merges(it);
+            if let Some(obstacle) = of_stream.iter().find_map(|it| obstacle_to(it, &mut has_room)) {
                 return Err(obstacle);
             }
         }
@@ -248,16 +251,19 @@ impl State {
             }
         }
         let mut merges = Vec::from_iter(&merges);
-        merges.sort_by_key(|(to, ..)| *to);
+        merges.sort_by_key(|(to, piece, _)| (*to, (piece.segment, piece.shadow)));
         receipts.values().flat_map(|receipt| &receipt.advances).for_each(|advance| self.advance(advance));
         self.begin_merging(txn, commit);
         self.charge_transaction(txn, PIECE_BYTES * merges.len() as u64);
-        for merge in merges.chunk_by(|a, b| a.0 == b.0).flat_map(in_orders) {
-            let ((stream, container), bytes) = (merge[0].0, merge.iter().map(|(.., bytes)| bytes).sum());
-            let mut pieces = Vec::from_iter(merge.iter().map(|(_, piece, _)| *piece));
-            pieces.sort_unstable_by_key(|piece| (piece.segment, piece.shadow));
-            self.expect_merge(stream, &pieces);
-            self.queues.push_merge(container, Order::Merge { commit, stream, pieces }, bytes);
+        for of_stream in merges.chunk_by(|a, b| a.0.0 == b.0.0) {
+            let orders = Vec::from_iter(of_stream.chunk_by(|a, b| a.0 == b.0).flat_map(in_orders));
+            let pieces = orders.iter().map(|order| Vec::from_iter(order.iter().map(|(_, piece, _)| *piece)));
+            let (stream, pieces) = (of_stream[0].0.0, Vec::from_iter(pieces));
+            self.expect_merges(txn, stream, &pieces);
+            for (order, pieces) in orders.into_iter().zip(pieces) {
+                let (container, bytes) = (order[0].0.1, order.iter().map(|(.., bytes)| bytes).sum());
+                self.queues.push_merge(container, Order::Merge { commit, stream, pieces }, bytes);
+            }
         }
         self.note_shared(commit, merges.chunk_by(|a, b| a.0.0 == b.0.0).map(|it| it[0].0.0).collect());
         self.follow_merging(txn);
@@ -272,7 +278,7 @@ impl State {
     }
 }
 
-fn obstacle_to(named: &Named, takes_merges: impl Fn(ContainerId) -> bool) -> Option<Obstacle> {
+fn obstacle_to(named: &Named, mut takes_merges: impl FnMut(ContainerId) -> bool) -> Option<Obstacle> {
     let targets = named.targets;
     // An open stream's seals wait for its pulls, and would wait for ever if more kept coming.
     if named.stream.is_open && named.stream.has_created_plan() && !named.piece(&targets[0]).is_in_place() {
@@ -284,20 +290,19 @@ fn obstacle_to(named: &Named, takes_merges: impl Fn(ContainerId) -> bool) -> Opt
 
 /// Divides what one container has to merge of a stream, if a scale has made that too much for one order. Each segment's
 /// pieces stay together, and are no more than the receipts had.
-fn in_orders<'a>(merges: &[&'a Merge]) -> Vec<Vec<&'a Merge>> {
-    let mut merges = merges.to_vec();
-    if merges.len() <= MAX_ORDER_PIECES {
-        return vec![merges];
-    }
-    merges.sort_by_key(|(_, piece, _)| piece.segment);
-    let mut orders = Vec::<Vec<_>>::new();
-    for of_segment in merges.chunk_by(|a, b| a.1.segment == b.1.segment) {
-        match orders.last_mut().filter(|order| order.len() + of_segment.len() <= MAX_ORDER_PIECES) {
-            Some(order) => order.extend(of_segment),
-            None => orders.push(of_segment.to_vec()),
+fn in_orders<'a, 'b>(mut merges: &'b [&'a Merge]) -> impl Iterator<Item = &'b [&'a Merge]> {
+    std::iter::from_fn(move || {
+        if merges.len() <= MAX_ORDER_PIECES {
+            return merges.split_off(..merges.len()).filter(|all| !all.is_empty());
         }
-    }
-    orders
+        let ends = merges.chunk_by(|a, b| a.1.segment == b.1.segment).scan(0, |end, of_segment| {
+            *end += of_segment.len();
+            Some(*end)
+        });
+        let (_, end) =
+            ends.enumerate().take_while(|&(turn, end)| turn == 0 || end <= MAX_ORDER_PIECES).last()?;
+        merges.split_off(..end)
+    })
 }
 
 fn receipt_bytes(receipt: &Receipt) -> u64 {

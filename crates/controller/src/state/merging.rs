@@ -50,19 +50,18 @@ impl State {
         }
     }
 
-    /// Counts a merge order that is about to be queued.
-    pub(super) fn expect_merge(&mut self, id: StreamId, pieces: &[Piece]) {
-        self.add_unmerged(id, pieces);
-        let txn = pieces[0].shadow.txn;
+    /// Counts the merge orders that are about to be queued for one of a commit's streams.
+    pub(super) fn expect_merges(&mut self, txn: TxnId, id: StreamId, orders: &[Vec<Piece>]) {
+        self.add_unmerged(id, orders);
         let stream = self.streams.get(id).expect("a commit's streams exist");
         let is_new = |piece: &Piece| {
             self.streams.segment(piece.segment).is_some_and(|it| it.created == stream.latest.epoch)
         };
-        let awaits_publication = !stream.is_published() && pieces.iter().any(is_new);
+        let awaits_publication = !stream.is_published() && orders.iter().flatten().any(is_new);
 
         let (stream, merging) = (self.streams.stream_mut(id), self.transactions.merging_mut(txn));
-        stream.pulling += usize::from(has_pulls(pieces));
-        let steps = 1 + usize::from(awaits_publication && stream.awaiting_publication.insert(txn));
+        stream.pulling += orders.iter().filter(|pieces| has_pulls(pieces)).count();
+        let steps = orders.len() + usize::from(awaits_publication && stream.awaiting_publication.insert(txn));
         merging.steps_left += steps;
         if stream.is_open {
             merging.open_streams.insert(id);
@@ -71,7 +70,9 @@ impl State {
     }
 
     pub(super) fn note_merged(&mut self, id: StreamId, pieces: &[Piece]) {
-        if let Some(stream) = self.streams.find_mut(id).filter(|_| has_pulls(pieces)) {
+        if has_pulls(pieces)
+            && let Some(stream) = self.streams.find_mut(id)
+        {
             stream.pulling -= 1;
             if stream.pulling == 0 && stream.plan.is_some() {
                 self.changes.push(Change::Stream(id));
@@ -90,9 +91,12 @@ impl State {
 
     fn note_step(&mut self, id: StreamId, txn: TxnId) {
         let merging = self.transactions.merging_mut(txn);
+        let was_awaited = merging.open_streams.contains(&id);
         merging.steps_left -= 1;
-        merging.awaited -= usize::from(merging.open_streams.contains(&id));
-        self.follow_merging(txn);
+        merging.awaited -= usize::from(was_awaited);
+        if was_awaited || merging.steps_left == 0 {
+            self.follow_merging(txn);
+        }
     }
 
     pub(super) fn follow_merging(&mut self, txn: TxnId) {

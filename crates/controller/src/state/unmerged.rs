@@ -40,8 +40,10 @@ impl State {
         }
     }
 
-    pub(super) fn add_unmerged(&mut self, stream: StreamId, pieces: &[Piece]) {
-        let (backlog, bytes) = self.room_of_merge(stream, pieces);
+    /// The orders are all of one transaction.
+    pub(super) fn add_unmerged(&mut self, stream: StreamId, orders: &[Vec<Piece>]) {
+        let pieces = orders.iter().map(Vec::len).sum();
+        let (backlog, bytes) = self.room_of_merges(stream, orders[0][0].shadow.txn, orders.len(), pieces);
         if let Some(all) = self.unmerged.0.get_mut() {
             *all.entry(backlog).or_default() += bytes;
         }
@@ -50,8 +52,11 @@ impl State {
     pub(super) fn remove_unmerged(&mut self, stream: StreamId, pieces: &[Piece]) {
         let (backlog, bytes) = self.room_of_merge(stream, pieces);
         if let Some(all) = self.unmerged.0.get_mut() {
-            let left = all.remove(&backlog).expect("a queued merge is counted") - bytes;
-            all.extend((left > 0).then_some((backlog, left)));
+            let left = all.get_mut(&backlog).expect("a queued merge is counted");
+            *left -= bytes;
+            if *left == 0 {
+                all.remove(&backlog);
+            }
         }
     }
 
@@ -65,11 +70,17 @@ impl State {
         })
     }
 
-    /// Any one merge may turn out to be all that keeps its transaction from ending.
     fn room_of_merge(&self, stream: StreamId, pieces: &[Piece]) -> (Backlog, u64) {
-        let txn = pieces[0].shadow.txn;
+        self.room_of_merges(stream, pieces[0].shadow.txn, 1, pieces.len())
+    }
+
+    /// Any one merge may turn out to be all that keeps its transaction from ending.
+    fn room_of_merges(&self, stream: StreamId, txn: TxnId, merges: usize, pieces: usize) -> (Backlog, u64) {
         let (owner, participants) =
             (&self.transactions.bill(txn).owner, self.transactions.merging[&txn].attempts.len());
-        ((stream, owner.clone()), merging_bytes(owner, participants) + PIECE_BYTES * pieces.len() as u64)
+        (
+            (stream, owner.clone()),
+            merging_bytes(owner, participants) * merges as u64 + PIECE_BYTES * pieces as u64,
+        )
     }
 }
