@@ -245,12 +245,23 @@ async fn connect(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
 /// Loopback has no congestion to control, and if the machine's default is BBR, the timers that pace its packets cost
 /// CPU for nothing. Reno is always there, and does not pace. On a real network the choice is the operator's.
 fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket =
+        if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }.map_err(explained)?;
     #[cfg(target_os = "linux")]
     if address.ip().is_loopback() {
         SockRef::from(&socket).set_tcp_congestion(b"reno").ok();
     }
     Ok(socket)
+}
+
+/// A caller reports it as a host that cannot be reached, which would send its user to look at the host.
+fn explained(error: io::Error) -> io::Error {
+    match rustix::io::Errno::from_io_error(&error) {
+        Some(rustix::io::Errno::MFILE) => {
+            io::Error::other("this process is at its limit of open files, which `ulimit -n` raises")
+        }
+        _ => error,
+    }
 }
 
 #[cfg(test)]
@@ -272,6 +283,13 @@ mod tests {
                 assert!(SockRef::from(&end).tcp_congestion().unwrap().starts_with(b"reno"));
             }
         });
+    }
+
+    #[test]
+    fn a_process_that_lacks_open_files_says_so() {
+        assert!(
+            explained(rustix::io::Errno::MFILE.into()).to_string().contains("this process is at its limit")
+        );
     }
 
     #[test]
