@@ -194,3 +194,4 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [testing-hosts](testing-hosts.md): an independent attempt to break shards, stand-ins and objects written in place, on real processes.
 - [stuck-stages](stuck-stages.md): finding a hung worker without breaking a slow one, and skipping exactly one event.
 - [loading-state](loading-state.md): starting a stage from a table or another group, and restoring state in linear time.
+- [busy-leader](busy-leader.md): why standbys deposed a leader that was only busy, and what it sent to 150 hosts.

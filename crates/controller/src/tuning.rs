@@ -61,6 +61,9 @@ pub const MOST_LAST_CHANCES: usize = 6;
 /// A last chance is given on a new connection, whose handshake takes longer than any call on an old one.
 pub const LEAST_LAST_CHANCE: Duration = Duration::from_millis(25);
 
+/// A leader that most witnesses hear, and through which no question is answered, is replaced this much later.
+pub const LONGEST_WAIT_FOR_BUSY_LEADER: Duration = Duration::from_secs(3);
+
 /// A leader was replaced needlessly if it answers within this.
 pub const NEEDLESS_WITHIN: Duration = Duration::from_secs(3);
 /// After such a change, a leader under pressure is spared for this long. Each further one doubles it, so many times at most.
@@ -135,6 +138,12 @@ pub const SHORT_CALLS_PER_CALL: u32 = 2;
 /// So many entries may be on their way to the log whatever its pace, since a timer would add a millisecond or two to each
 /// short commit. A busy log server syncs one while the next waits for it, and a third would only share the second's sync.
 pub const UNPACED_ENTRIES: u64 = 2;
+
+/// A sweep lists the unfinished transactions to every container. So each this many of them lengthen the pause between two
+/// sweeps by one interval, and a container gets about 3 KB a second at most.
+pub const TRANSACTIONS_PER_SWEEP_INTERVAL: usize = 1000;
+/// An aborted transaction's shadows take room until the next sweep, which bounds the pause.
+pub const MOST_SWEEP_INTERVALS: usize = 10;
 
 /// How many of a segment's past lengths are kept, to tell a group's lag in seconds. They take 1 KiB.
 pub const LAG_SAMPLES: usize = 64;

@@ -95,7 +95,11 @@ pub fn run(settings: &Settings) -> Result<()> {
             )
             .await?;
         announce(&listener.address());
-        let controller = anabranch_controller::run(&env, registry.clone(), listener, node, chosen);
+        // The main future has a turn after every few dozen tasks. A busy leader's turns would starve its connections.
+        let controller = env.spawn({
+            let (env, registry) = (env.clone(), registry.clone());
+            async move { anabranch_controller::run(&env, registry, listener, node, chosen).await }
+        });
         while_current(&registry, async { Err(controller.await.into()) }).await
     })
 }

@@ -86,6 +86,15 @@ pub async fn unless_overloaded<F: Future>(
     }
 }
 
+/// A busy leader answers its witnesses ahead of its backlog, but a new connection waits behind it at each step.
+async fn allow_for_a_backlog(ControllerContext { env, settings, leader_heard_at, .. }: &ControllerContext) {
+    let limit = env.now() + LONGEST_WAIT_FOR_BUSY_LEADER;
+    let is_heard = || leader_heard_at.borrow().is_some_and(|at| env.now() < at + settings.rpc_timeout);
+    while is_heard() && env.now() < limit {
+        env.sleep(settings.tick).await;
+    }
+}
+
 /// Whether a silent leader stays so while the log servers answer. If this controller's own machine was choked, the
 /// leader answers about as soon as they do. If they are slow too, one silence may be chance, so it is asked again.
 pub async fn confirm_silence(
@@ -98,6 +107,7 @@ pub async fn confirm_silence(
         let grace = needless_changes.grace(env.now()).max(*overload_grace.borrow());
         env.sleep(grace).await;
         unless_overloaded(context, leader.address(), || std::future::ready(())).await;
+        allow_for_a_backlog(context).await;
         for _ in 0..MOST_LAST_CHANCES {
             let asked = env.now();
             while !reaches_log_servers(context).await {

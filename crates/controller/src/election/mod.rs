@@ -164,6 +164,7 @@ async fn serve(
         needless_changes: Default::default(),
         quarantine: Default::default(),
         overload_grace: Default::default(),
+        leader_heard_at: Default::default(),
         node_changes: Arc::default(),
         snapshot_bytes: Arc::default(),
         serves_all: Arc::default(),
@@ -238,6 +239,8 @@ fn server(
         })
         .serve(move |call| match call {
             StandbyCall::Follow(call) => {
+                // A leader that is replaced for being busy hands its successor the same work, and a takeover besides.
+                call.responder.hasten();
                 let Follow { standby, beacon_key, .. } = &call.request;
                 followed.send_modify(|keys| _ = keys.insert(standby.clone(), *beacon_key));
                 let listed = standbys.list(standby.clone());

@@ -137,6 +137,7 @@ async fn hear_witnesses(
     let (mut witnesses, mut _leader_probes, mut own_probes) = (Vec::new(), Vec::new(), None);
     let (mut health, mut isolated_since, mut cut_since) = (Health::new(settings), None, None);
     let (mut heard_at, mut has_others, mut answered_at) = (BTreeMap::new(), false, env.now());
+    let mut answers = BTreeMap::new();
     loop {
         let (host, mut links) = tokio::select! {
             biased;
@@ -156,7 +157,12 @@ async fn hear_witnesses(
         heard_at.entry(host.clone()).and_modify(|at| *at = now);
         let [leader, itself] = [address, logs.address()].map(|it| Component::Controller(it.clone()));
         let answered = links.iter().find(|it| it.subject == leader).and_then(|it| it.answered_age);
-        answered_at = answered_at.max(answered.and_then(|age| now.checked_sub(age)).unwrap_or(answered_at));
+        let answered = answered.and_then(|age| now.checked_sub(age));
+        answered_at = answered_at.max(answered.unwrap_or(answered_at));
+        answers.insert(host.clone(), answered);
+        let mut times = Vec::from_iter(witnesses.iter().filter_map(|(host, _)| *answers.get(host)?));
+        times.sort_unstable();
+        context.leader_heard_at.send_replace(times.into_iter().nth_back(witnesses.len() / 2));
         for link in links.iter_mut().filter(|it| it.subject == leader) {
             link.unanswered_age = link.unanswered_age.min(Some(now - known_since));
         }

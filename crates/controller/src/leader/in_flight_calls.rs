@@ -1,7 +1,7 @@
 //! The calls that are out to one container.
 //!
 //! A prompt host has one at a time, and what comes meanwhile goes in the next. But a wide commit to an open stream waits for the slowest
-//! host, and would wait there for two round trips. So a call that is slow to be answered is followed by another,
+//! host, and would wait there for two round trips. So if an order is awaited, a slow call is followed by another,
 //! which repeats its orders. Until one is slow, short transactions' merges are *pipelined* instead: such a call has only new orders.
 
 use std::collections::BTreeMap;

@@ -20,8 +20,10 @@ use crate::tuning::{
 pub enum Departure {
     /// Even while earlier calls are unanswered.
     Pipelined,
-    /// As soon as the container has no call to answer.
+    /// As soon as the container has no call to answer, or is slow to answer one.
     Prompt,
+    /// As soon as it has no call to answer. Nobody waits for them, so they are not worth repeating a slow call's orders.
+    Unhurried,
     /// This long after the last round of such calls.
     Lingering(Duration),
 }
@@ -30,6 +32,7 @@ impl Departure {
     pub fn of(order: &Order, state: &State) -> Self {
         let (age, is_awaited) = match order {
             Order::Merge { pieces, .. } => state.age_of_merging(pieces[0].shadow.txn),
+            Order::Sweep(_) => return Self::Unhurried,
             _ => return Self::Prompt,
         };
         match is_awaited {

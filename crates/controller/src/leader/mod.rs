@@ -112,6 +112,8 @@ pub struct ControllerContext {
     pub quarantine: quarantine::Quarantine,
     /// How much longer the leader may be silent, because most of a standby's witnesses are under pressure.
     pub overload_grace: watch::Sender<Duration>,
+    /// Most of a standby's witnesses have had an answer from the leader since then.
+    pub leader_heard_at: watch::Sender<Option<Instant>>,
     /// Held while a node is drained or removed.
     pub node_changes: Arc<Mutex<()>>,
     /// Of the leader's next snapshot, as the registry last had it.

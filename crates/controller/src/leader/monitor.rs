@@ -13,7 +13,8 @@ use anabranch_wire::calls::orders::{
     Assign, Continuity, HostReport, LeaderId, RecentLeaders, Report, SetContinuity,
 };
 use anabranch_wire::rpc::Peer;
-use futures::{Stream, StreamExt, stream};
+use futures::future::{Fuse, FusedFuture};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use tokio::sync::{mpsc, watch};
 
 use super::ControllerContext;
@@ -152,14 +153,16 @@ impl Monitor {
             }
         };
         let mut heard = false;
-        // A report that shows an assignment to be missing has it sent again, so its own reply does not matter.
+        // An assignment lists every host, so only one is out at a time, and a host that is slow skips versions. A report
+        // that shows it to be missing has it sent again, so what the reply says does not matter.
+        let mut assigning = Fuse::terminated();
         while let Some(Ok((report, _))) = next.filter(|it| it.as_ref().is_ok_and(|it| it.0.host == self.host))
         {
             heard = true;
             self.heard
                 .send_if_modified(|hosts| hosts.insert((self.host.clone(), self.peer.address().clone())));
             let (mut others, is_first) = (self.heard.subscribe(), report.assigned == 0);
-            if report.assigned < self.assign.borrow().version {
+            if report.assigned < self.assign.borrow().version && assigning.is_terminated() {
                 self.assign.mark_changed();
             }
             let (boot, mut told) = (report.boot, self.tell_continuity(report.boot, report.continuity));
@@ -167,14 +170,18 @@ impl Monitor {
             next = loop {
                 tokio::select! {
                     biased;
-                    Ok(()) = self.assign.changed() => if !is_first || self.names_only_known_hosts() {
-                        drop(self.peer.call(&**self.assign.borrow()));
-                    },
+                    Ok(()) = self.assign.changed(), if assigning.is_terminated() => {
+                        if !is_first || self.names_only_known_hosts() {
+                            env.count("assignment_sent");
+                            assigning = self.peer.call(&**self.assign.borrow()).fuse();
+                        }
+                    }
                     Ok(()) = others.changed(), if is_first => self.assign.mark_changed(),
                     () = self.context.continuity.await_change_for(boot, told.unbroken_since) => {
                         told = self.tell_continuity(boot, told);
                     }
                     next = reports.next() => break next,
+                    _ = &mut assigning => {}
                 }
             };
         }

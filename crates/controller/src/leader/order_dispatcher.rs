@@ -275,10 +275,10 @@ impl OrderDispatcher {
         self.order_senders.values_mut().for_each(|it| it.stuck.hurry());
     }
 
-    pub fn end_lingering(&mut self, now: Instant) {
+    pub fn end_lingering(&mut self, at_latest: Departure, now: Instant) {
         self.last_round = now;
         for departure in self.order_senders.values_mut().flat_map(|it| &mut it.departure) {
-            *departure = Departure::Prompt.min(*departure);
+            *departure = at_latest.min(*departure);
         }
     }
 
@@ -286,7 +286,7 @@ impl OrderDispatcher {
     fn next_round(&mut self, now: Instant) -> Option<Instant> {
         let due = self.last_round + self.order_senders.values().filter_map(OrderSender::linger).min()?;
         if due <= now {
-            self.end_lingering(now);
+            self.end_lingering(Departure::Unhurried, now);
         }
         Some(due).filter(|&due| due > now)
     }
@@ -414,6 +414,7 @@ impl OrderSender {
             }
             false if self.must_ask_urgently(queue) => Some(self.obeying.urgent_at(now)),
             false if self.pipelines(queue, now) => Some(now),
+            false if self.departure == Some(Departure::Unhurried) => None,
             false if self.sent.max(queue.accepted()) < ready && !self.was_full => self.obeying.next_at(now),
             _ => None,
         }

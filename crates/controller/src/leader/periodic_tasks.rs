@@ -12,7 +12,7 @@ use super::log_space::Room;
 use super::{Leader, passes, zones_of};
 use crate::policy::SegmentPlacer;
 use crate::state::{PlacementChange, Record, State, Stream, Upkeep, Uptime};
-use crate::tuning::ITEMS_PER_TURN;
+use crate::tuning::{ITEMS_PER_TURN, MOST_SWEEP_INTERVALS, TRANSACTIONS_PER_SWEEP_INTERVAL};
 
 pub struct PeriodicTasks {
     next_tick: Instant,
@@ -79,7 +79,9 @@ impl Leader {
         self.end_transactions_on_a_full_log();
         self.tend_groups();
         let (settings, now) = (self.context.settings.clone(), self.uptime);
-        if lap(&mut self.periodic_tasks.swept, settings.sweep_interval, now).is_some() {
+        let intervals = 1 + self.state().transactions.unfinished() / TRANSACTIONS_PER_SWEEP_INTERVAL;
+        let sweep_pause = settings.sweep_interval * intervals.min(MOST_SWEEP_INTERVALS) as u32;
+        if lap(&mut self.periodic_tasks.swept, sweep_pause, now).is_some() {
             self.log_request_ids();
             self.propose_any(self.state().admit_sweep(now - settings.outcome_memory));
         }

@@ -10,6 +10,7 @@ use anabranch_wire::voucher::Voucher;
 
 use super::Leader;
 use super::commits::Caller;
+use super::linger::Departure;
 use crate::state::Record;
 
 impl Leader {
@@ -134,7 +135,7 @@ impl Leader {
             Some(outcome) => self.journal.answer(responder, outcome),
             None => {
                 self.commits.awaiting_merges.entry(txn).or_default().push(responder);
-                self.order_senders.end_lingering(self.now);
+                self.order_senders.end_lingering(Departure::Prompt, self.now);
             }
         }
     }

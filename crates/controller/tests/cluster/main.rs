@@ -1,5 +1,6 @@
 //! Real controllers among real hosts, log servers and clients, on simulated machines and in simulated time.
 
+mod busy_leader;
 mod callers;
 mod calls;
 mod cluster;
