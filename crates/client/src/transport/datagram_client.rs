@@ -410,7 +410,8 @@ impl Drop for Receiver {
 }
 
 async fn hand_out_answers(udp: Arc<dyn DatagramSocket>, encryption: Encryption, receiver: Receiver) {
-    let Ok(mut arrivals) = udp.arrivals() else { return };
+    // Writes that can get no answer must still be reviewed, or they would never go another way.
+    let mut arrivals = udp.arrivals().unwrap_or_else(|_| futures::stream::pending().boxed());
     let (awaited, env) = (&receiver.awaited, &receiver.env);
     let mut take = |packet: &mut [u8], _| match encryption.decrypt(packet).map(Datagram::decode) {
         Some(Ok((Datagram::Answer(answer), _))) => receiver.hand_out(answer),

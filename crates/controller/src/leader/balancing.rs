@@ -5,7 +5,7 @@
 //! host that stays hot, and onto their stream's subset of the hosts. A container whose home is a machine that is reserved for a controller counts as retired,
 //! and so does one whose home stays far slower than the others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::topology::reserved;
 use anabranch_model::{ContainerId, StreamId};
@@ -13,7 +13,7 @@ use anabranch_wire::calls::health::{Component, Verdict};
 
 use super::Leader;
 use crate::policy::{Containers, HotHosts, Relief, Sampled, Stragglers, Subsets};
-use crate::state::{PlacementChange, Record, Site, Stream};
+use crate::state::{PlacementChange, Record, Site};
 
 #[derive(Default)]
 pub struct Balancing {
@@ -100,12 +100,13 @@ impl Leader {
 
     pub(super) fn fit_subsets(&mut self) {
         let (containers, state, settings) = (self.containers(), self.journal.state(), &self.context.settings);
-        let bytes_per_s = |stream: &Stream| {
-            let sampled =
-                stream.latest.segments.iter().map(|it| self.hosts.meter.reading(it.id).sampled_bytes.0);
-            sampled.sum::<u64>() as f64 / settings.sample_interval.as_secs_f64()
-        };
-        self.balancing.subsets.sample(&state.streams, bytes_per_s);
+        let mut bytes_per_s = BTreeMap::new();
+        for (segment, reading) in self.hosts.meter.active(&state.streams) {
+            let stream = state.streams.segment(segment.id).expect("it is in a latest epoch").stream;
+            *bytes_per_s.entry(stream).or_default() +=
+                reading.sampled_bytes.0 as f64 / settings.sample_interval.as_secs_f64();
+        }
+        self.balancing.subsets.sample(&state.streams, &bytes_per_s);
         let due = self.balancing.subsets.plan(
             &state.streams,
             &state.placement,

@@ -55,18 +55,15 @@ struct Share<'a> {
 }
 
 impl Subsets {
-    /// Takes the next sample of the bytes a second that are written to each stream.
-    pub fn sample(&mut self, streams: &Streams, bytes_per_s: impl Fn(&Stream) -> f64) {
-        for stream in streams.iter().filter(|stream| stream.latest.segments.len() > LEAST_HOSTS) {
-            let rate = bytes_per_s(stream);
-            if rate > 0.0 {
-                self.loads.entry(stream.id()).or_insert_with(|| Load::new(stream));
-            }
-            self.loads.entry(stream.id()).and_modify(|load| load.add(rate));
+    /// Takes the next sample of the bytes a second that are written to each stream. Idle ones may be left out.
+    pub fn sample(&mut self, streams: &Streams, bytes_per_s: &BTreeMap<StreamId, f64>) {
+        let wide = |id| streams.get_unless_base(id).ok().filter(|it| it.latest.segments.len() > LEAST_HOSTS);
+        for stream in bytes_per_s.iter().filter(|(_, rate)| **rate > 0.0).filter_map(|(&id, _)| wide(id)) {
+            self.loads.entry(stream.id()).or_insert_with(|| Load::new(stream));
         }
         self.loads.retain(|&id, load| {
-            load.idle_samples < SAMPLES
-                && streams.get(id).is_ok_and(|it| it.latest.segments.len() > LEAST_HOSTS)
+            load.add(bytes_per_s.get(&id).copied().unwrap_or_default());
+            load.idle_samples < SAMPLES && wide(id).is_some()
         });
     }
 

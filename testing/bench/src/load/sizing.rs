@@ -16,8 +16,9 @@ const BYTES_PER_S_PER_TERMINAL_THREAD: f64 = 20e6;
 const CLIENTS_PER_TERMINAL_THREAD: f64 = 1000.0;
 /// With more for each core, waking a thread for every event would take much of a machine that the store needs.
 const CROWDED_EVENTS_PER_S_PER_CORE: f64 = 4e3;
-/// There, a thread takes so many times the load, and wakes for several events at once.
-const CROWDED_THREAD_FACTOR: f64 = 2.5;
+/// There, a thread takes so many times the load, and wakes for several events at once. That fills up to two thirds of it,
+/// and the rest is for catching up.
+const CROWDED_THREAD_FACTOR: f64 = 1.7;
 /// That makes an event late by at most one part in this many of the limit on its latency, in which it counts.
 const WAKE_UPS_PER_ACK_LIMIT: u32 = 50;
 const MOST_WAKE_UP_SPACING: Duration = Duration::from_micros(500);

@@ -8,7 +8,7 @@ use anabranch_model::{ContainerId, KeyRange, NodeName, StreamId};
 use crate::Settings;
 use crate::policy::{Containers, Meter, SegmentPlacer, Subsets};
 use crate::state::tests::Story;
-use crate::state::{PlacementChange, Record, Stream};
+use crate::state::{PlacementChange, Record};
 
 const STAGE_BYTES_PER_S: f64 = 600e6;
 const FENWICK: [f64; 5] = [STAGE_BYTES_PER_S, STAGE_BYTES_PER_S, STAGE_BYTES_PER_S, STAGE_BYTES_PER_S, 18e6];
@@ -72,9 +72,7 @@ impl Cluster {
         let mut scales = 0;
         for _ in 0..samples {
             let (state, containers) = (&self.story.state, self.containers());
-            let rate =
-                |stream: &Stream| rates[self.streams.iter().position(|&id| id == stream.id()).unwrap()];
-            self.subsets.sample(&state.streams, rate);
+            self.subsets.sample(&state.streams, &self.streams.iter().copied().zip(rates).collect());
             let most_shared_hosts = Settings::default().most_shared_hosts;
             for id in self.subsets.plan(&state.streams, &state.placement, &containers, most_shared_hosts) {
                 let sites = self
