@@ -179,6 +179,10 @@ bench-python: build-kafka
 	@python/tools/install release
 	PYTHONPATH=python/tools $(VENV)/python -u python/bench/writers.py $(BENCH)
 
+# Kafka's performance tools, against Kafka without fsync and against the listeners. Allow 15 GB under TMPDIR.
+bench-kafka-tools: build-kafka
+	scripts/bench-kafka-tools kafka-no-fsync anabranch-as-kafka
+
 # A stateful stage's throughput, and the time to take over its keys after one update of each and after UPDATES.
 KEYS = 1000000
 UPDATES = 100

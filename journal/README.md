@@ -186,6 +186,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [kafka-groups](kafka-groups.md): the coordinators' log, consumer groups, SASL, and compacting batches of records.
 - [kafka-transactions](kafka-transactions.md): both of Kafka's protocols on shadows, and what keeps Streams' state true through a rebalance.
 - [kafka-offsets](kafka-offsets.md): why each commit of offsets asks the controller, for a topic that is made again and for a backup.
+- [kafka-speed](kafka-speed.md): the listener's first figures beside Kafka, and why its one thread makes writes wait.
 - [testing-kafka](testing-kafka.md): an independent test of groups, transactions and compacted topics, through faults and restores.
 - [subsets](subsets.md): each stage's output on its own share of a large cluster's hosts, and what the leader still pays.
 - [late-writes](late-writes.md): one review for all of a client's late datagrams, shared name lookups, and what a terminal's write costs.

@@ -79,4 +79,4 @@ TxnOffsetCommit at first had only the first half of that rule, and OffsetCommit 
 - The id that is worked out for a thread of Streams matched the one that Streams 4.2 registered. No other version was tried.
 - A commit's latency has not been measured. By count, a transaction takes about ten log writes in turn, and three more with offsets.
 - The copiers and Flink were run before the fixes of bugs 2041, 2042 and 2080, and before their tests also scaled the input. Streams and franz-go's `TestTxnEtl`, which passed 11 runs of 11, were run after the fix of 2041, and before that of 2080.
-- `anabranch-bench --store anabranch-as-kafka` compiles, and has never been run.
+- [The listener's speed](kafka-speed.md) was measured later.

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use anabranch_kafka::{Security, Tls};
 use anabranch_model::{Address, Secret};
-use anabranch_platform::{Env, Socket};
+use anabranch_platform::{Env, Socket, nap};
 use anabranch_registry::Registry;
 use anabranch_tls::NodeCerts;
 use anabranch_wire::calls::events::ListenerInbox;
@@ -59,7 +59,9 @@ impl KafkaArgs {
         let (host_env, certs) = (host_env.clone(), node.certs().cloned());
         let security = certs.clone().map(|certs| Security::new(&host_env, registry, Certificates(certs)));
         let ((listening, bound), (serve, allowed)) = (oneshot::channel(), oneshot::channel());
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        nap::when_busy(&mut runtime);
+        let runtime = runtime.enable_all().build()?;
         let run =
             async move {
                 let env = Env::real().with_tls(certs).reporting_with(&host_env);

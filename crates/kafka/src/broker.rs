@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::task::Poll;
 use std::time::Duration;
 
 use anabranch_client::Client;
@@ -145,6 +146,15 @@ impl Broker {
             client,
             settings,
         })
+    }
+
+    /// As [`Env::timeout`], for work that is usually done at once. It then makes no timer.
+    pub async fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = std::pin::pin!(work);
+        match futures::poll!(&mut work) {
+            Poll::Ready(output) => Some(output),
+            Poll::Pending => self.env.timeout(limit, work).await,
+        }
     }
 
     async fn take_up_shards(self: Arc<Self>) {

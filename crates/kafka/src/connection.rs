@@ -82,6 +82,9 @@ async fn take_requests(
         session.broker.traffic.note_request(key, frame.bytes.len());
         unanswered.send_modify(|count| *count += 1);
         let fills_window = *count.borrow() >= PRODUCER_WINDOW;
+        if fills_window && frame.bytes.len() <= LATENCY_BOUND_REQUEST_BYTES {
+            env.forgo_naps();
+        }
         let is_taken = AtomicBool::new(false);
         let serve = async {
             let taken = api::take(session, frame, fills_window).await;
@@ -103,7 +106,7 @@ async fn take_requests(
         // A producer that wants no answer may leave at once, and its batches are still stored.
         overtakes = tokio::select! {
             biased;
-            served = env.timeout(timeout, serve) => served.ok_or("a request took too long")?.map(|()| false)?,
+            served = session.broker.within(timeout, serve) => served.ok_or("a request took too long")?.map(|()| false)?,
             interrupted = interruption, if !is_pipelined => interrupted.map(|()| true)?,
         };
     }
@@ -135,7 +138,7 @@ pub async fn read_frame(
         }
         Ok(())
     };
-    env.timeout(FRAME_TIMEOUT, read_rest).await.ok_or("a request took too long to arrive")??;
+    broker.within(FRAME_TIMEOUT, read_rest).await.ok_or("a request took too long to arrive")??;
     Ok(Frame { bytes: Bytes::from(bytes), room })
 }
 
@@ -159,7 +162,7 @@ pub async fn write_reply(
     reply: Reply,
 ) -> Result<(), Close> {
     let write = async { writer.write_all(&reply.bytes).await.and(writer.flush().await) };
-    broker.env.timeout(FRAME_TIMEOUT, write).await.ok_or("a reply was not read")??;
+    broker.within(FRAME_TIMEOUT, write).await.ok_or("a reply was not read")??;
     broker.traffic.note_reply(reply.bytes.len());
     Ok(())
 }

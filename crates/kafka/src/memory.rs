@@ -39,7 +39,7 @@ pub struct Pool {
 pub struct Room(Option<OwnedSemaphorePermit>);
 
 impl Pool {
-    fn new(bytes: usize) -> Self {
+    pub fn new(bytes: usize) -> Self {
         let bytes = bytes.clamp(1, u32::MAX as usize);
         Self { room: Arc::new(Semaphore::new(bytes)), bytes }
     }
@@ -48,6 +48,10 @@ impl Pool {
     pub async fn take(&self, bytes: usize) -> Room {
         let taken = self.room.clone().acquire_many_owned(bytes.min(self.bytes) as u32);
         Room(Some(taken.await.expect("a pool is never closed")))
+    }
+
+    pub fn try_take(&self, bytes: usize) -> Option<Room> {
+        Some(Room(Some(self.room.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()?)))
     }
 
     /// For whoever has room already, and so must not wait for more. Gives whether there was.

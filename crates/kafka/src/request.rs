@@ -71,21 +71,27 @@ impl Frame {
         self.bytes.get(HEADER_BYTES..).and_then(read).unwrap_or_default()
     }
 
-    pub async fn decode<R: Decodable>(self, memory: &Memory) -> Result<(R, RequestRoom), Close> {
+    pub async fn decode<R: Decodable + Send>(self, memory: &Memory) -> Result<(R, RequestRoom), Close> {
         let Header { key, version, .. } = self.header()?;
         let decode = || {
             let mut fields = Fields { bytes: self.bytes.clone(), left: MAX_REQUEST_FIELDS };
             RequestHeader::decode(&mut fields, key.request_header_version(version))?;
             Ok::<_, Close>((R::decode(&mut fields, version)?, MAX_REQUEST_FIELDS - fields.left))
         };
-        // It is decoded twice, so that it takes only its bytes while it waits for room.
-        let decoded_bytes = decode()?.1 * MEMORY_BYTES_PER_FIELD;
+        let (request, fields) = decode()?;
+        let decoded_bytes = fields * MEMORY_BYTES_PER_FIELD;
         let bytes = decoded_bytes + if self.room.is_none() { self.bytes.len() } else { 0 };
-        let room = match key {
-            _ if decoded_bytes > UNCOUNTED_BYTES => memory.wide_requests.take(bytes).await,
-            ApiKey::Produce => memory.produce_requests.take(bytes).await,
-            _ => Room::default(),
+        let pool = match key {
+            _ if decoded_bytes > UNCOUNTED_BYTES => &memory.wide_requests,
+            ApiKey::Produce => &memory.produce_requests,
+            _ => return Ok((request, Arc::new((self.room, Room::default())))),
         };
+        if let Some(room) = pool.try_take(bytes) {
+            return Ok((request, Arc::new((self.room, room))));
+        }
+        // It is decoded again, so that it takes only its bytes while it waits for room.
+        drop(request);
+        let room = pool.take(bytes).await;
         Ok((decode()?.0, Arc::new((self.room, room))))
     }
 }

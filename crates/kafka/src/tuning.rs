@@ -23,6 +23,8 @@ pub const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(600);
 pub const PIPELINED_REQUESTS: usize = 128;
 /// An idempotent producer has no more than this in flight, and the latest so many of its batches are remembered.
 pub const PRODUCER_WINDOW: usize = 5;
+/// With a full window of requests no larger than this, a producer's rate is set by the round trip, and not by the CPU.
+pub const LATENCY_BOUND_REQUEST_BYTES: usize = 128 << 10;
 /// Whatever a request asks for, it is kept no longer than this.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// Any client has given up by then, and a request that names thousands of topics could otherwise go on for much longer.
@@ -34,7 +36,9 @@ pub const REBALANCE_REQUEST_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 pub const MAX_FETCH_BYTES: usize = 8 << 20;
 /// How many partitions one request reads from the store at once, and how far ahead in each.
 pub const SCANS_AT_ONCE: usize = 8;
-pub const SCAN_WINDOW_BYTES: u32 = 512 << 10;
+pub const SCAN_WINDOW_BYTES: u32 = 1 << 20;
+/// A scan waits at least so long for its consumer's next fetch.
+pub const SCAN_KEPT_FOR: Duration = Duration::from_secs(2);
 /// A fetch then answers with what it has. The next one goes on from where its scans had got to.
 pub const SCAN_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a fetch waits for a partition's true end, before it answers for the others.

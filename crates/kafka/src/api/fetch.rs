@@ -107,7 +107,7 @@ async fn find(broker: &Broker, topic: Outcome<Arc<Topic>>, asked: &FetchPartitio
 
 /// `None` if some must be read from the store.
 fn cached_bytes(wanted: &[Outcome<Wanted>]) -> Option<usize> {
-    wanted.iter().flatten().map(|it| it.followed.cached_bytes(it.offset, it.limit_bytes)).sum()
+    wanted.iter().flatten().map(|it| Some(it.followed.cached_bytes(it.offset)?.min(it.limit_bytes))).sum()
 }
 
 async fn await_records(wanted: &[Outcome<Wanted>], least_bytes: usize) {
@@ -125,7 +125,7 @@ async fn await_records(wanted: &[Outcome<Wanted>], least_bytes: usize) {
 async fn read(wanted: &mut Outcome<Wanted>, spent: &Mutex<usize>, total_bytes: usize) {
     let Ok(Wanted { followed, offset, limit_bytes, batches, .. }) = wanted else { return };
     // A scan would probably find nothing that fits.
-    if *spent.lock() > total_bytes - total_bytes / 16 && followed.cached_bytes(*offset, 0).is_none() {
+    if *spent.lock() > total_bytes - total_bytes / 16 && followed.cached_bytes(*offset).is_none() {
         return;
     }
     let mut own_bytes = 0;

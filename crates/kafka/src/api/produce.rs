@@ -7,7 +7,7 @@ use std::time::Instant;
 use anabranch_model::{Checksum, Right};
 use anabranch_records::{Batch, Partition, Producer};
 use bytes::Bytes;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join};
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse, TopicName};
@@ -71,14 +71,18 @@ pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> R
         }
         topics.push((data.name, parts));
     }
-    let send = OptionFuture::from(writes.as_ref().map(|it| Box::pin(it.send(broker, &session.grants))));
-    let sent = until(broker, terms.deadline, send).await.flatten();
+    let send =
+        writes.as_ref().map(|it| Box::pin(until(broker, terms.deadline, it.send(broker, &session.grants))));
+    let sent = OptionFuture::from(send).await.flatten();
     Ok(Box::pin(async move {
-        let finish = writes
-            .as_ref()
-            .zip(sent)
-            .map(|(it, sent)| Box::pin(it.finish(&session.broker, &session.grants, sent)));
-        let written = until(&session.broker, terms.deadline, OptionFuture::from(finish)).await;
+        let finish = writes.as_ref().zip(sent).map(|(it, sent)| {
+            Box::pin(until(
+                &session.broker,
+                terms.deadline,
+                it.finish(&session.broker, &session.grants, sent),
+            ))
+        });
+        let written = OptionFuture::from(finish).await;
         let mut written = written.flatten().unwrap_or_default().into_iter();
         let mut responses = Vec::new();
         for (name, parts) in topics {
@@ -128,7 +132,7 @@ async fn submit(
 }
 
 async fn until<T>(broker: &Broker, deadline: Instant, work: impl Future<Output = T>) -> Option<T> {
-    broker.env.timeout(deadline.saturating_duration_since(broker.env.now()), work).await
+    broker.within(deadline.saturating_duration_since(broker.env.now()), work).await
 }
 
 /// Two listeners that write to one partition do no harm, but each keeps making the other start again.
@@ -139,8 +143,9 @@ async fn require_leader(broker: &Broker, topic: Arc<Topic>, index: i32) -> Outco
     {
         return Ok((topic, partition));
     }
-    let (topic, brokers) =
-        tokio::join!(broker.topics.fresh(topic.stream.name().as_str()), broker.brokers.fresh());
+    // It is rare, and would make every request's future larger.
+    let look_again = join(broker.topics.fresh(topic.stream.name().as_str()), broker.brokers.fresh());
+    let (topic, brokers) = Box::pin(look_again).await;
     let (topic, brokers) = (topic?, brokers?);
     let partition = topic.partition(index)?;
     match brokers.leader(&topic.description.map, partition) == brokers.own {

@@ -110,7 +110,9 @@ impl Follower {
         let (followed, env, reached) =
             (self.followed.clone(), self.context.env.clone(), self.counter.reached());
         let mut state = followed.state.lock();
-        self.pipeline.add(state.submitted.drain(..), env.now());
+        let now = env.now();
+        self.pipeline.add(state.submitted.drain(..), now);
+        state.scans.retain(|scan| now < scan.until);
         if let Some(is_done) = self.reach_target(reached) {
             if is_done {
                 state.probes.done = state.probes.begun;
@@ -138,7 +140,7 @@ impl Follower {
         let most = (share_bytes / 2 / MEMORY_BYTES_PER_PRODUCER).clamp(least, most);
         (0..self.pipeline.producers.trim(most, env.wall_clock()))
             .for_each(|_| env.count("kafka_producer_evicted"));
-        self.save_if_due(&state.log);
+        self.save_if_due(&state.log, now);
     }
 
     /// It takes the place of any that is under way.
@@ -253,8 +255,8 @@ impl Follower {
         (self.pipeline.producers, self.last_link_at, self.last_save.end) = (producers, None, end);
     }
 
-    fn save_if_due(&mut self, log: &Log) {
-        let (Save { end, at, bytes, task }, now) = (&mut self.last_save, self.context.env.now());
+    fn save_if_due(&mut self, log: &Log, now: Instant) {
+        let Save { end, at, bytes, task } = &mut self.last_save;
         let is_due = distance_bytes(*end, log.end) >= CHECKPOINT_BYTES.max(*bytes * GROWTH_PER_SAVED_BYTE)
             && now >= *at + SHORTEST_SAVE_INTERVAL
             && !log.end.place.is_compacted()

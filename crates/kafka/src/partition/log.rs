@@ -1,6 +1,7 @@
 //! What has been counted of a partition: its end, its latest batches, and checkpoints to read the others from.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use anabranch_records::Batch;
 use serde::{Deserialize, Serialize};
@@ -19,13 +20,22 @@ pub struct Stretch {
     pub latest_ms: i64,
 }
 
+/// A search goes by these numbers, since a look at each batch would miss the processor's cache.
+struct Entry {
+    /// From the end of the batch before it.
+    offsets: Range<i64>,
+    bytes_before: usize,
+    batch: Batch,
+}
+
 pub struct Log {
     /// In order, from the head. There is at least one, and the last goes on to `end`.
     pub stretches: Vec<Stretch>,
     pub end: Checkpoint,
     /// The last few, up to `end`.
-    cache: VecDeque<(Checkpoint, Batch)>,
-    cache_bytes: usize,
+    cache: VecDeque<Entry>,
+    /// Of all the batches that have been added.
+    added_bytes: usize,
     bookmarks: VecDeque<Checkpoint>,
 }
 
@@ -35,7 +45,7 @@ impl Log {
     }
 
     pub fn resumed(stretches: Vec<Stretch>, end: Checkpoint) -> Self {
-        Self { stretches, end, cache: VecDeque::new(), cache_bytes: 0, bookmarks: VecDeque::new() }
+        Self { stretches, end, cache: VecDeque::new(), added_bytes: 0, bookmarks: VecDeque::new() }
     }
 
     pub fn head(&self) -> Checkpoint {
@@ -46,8 +56,9 @@ impl Log {
         self.advance(from);
         let last = self.stretches.last_mut().expect("a log has a stretch");
         last.latest_ms = last.latest_ms.max(batch.latest_time_ms());
-        self.cache_bytes += ENTRY_BYTES + batch.bytes().len();
-        self.cache.push_back((from, batch));
+        let (offsets, bytes_before) = (from.offset..batch.end_offset(), self.added_bytes);
+        self.added_bytes += batch.bytes().len();
+        self.cache.push_back(Entry { offsets, bytes_before, batch });
     }
 
     /// Every batch before `end` has been added.
@@ -84,18 +95,28 @@ impl Log {
     }
 
     pub fn trim_cache(&mut self, limit_bytes: usize) {
-        while self.cache_bytes > limit_bytes
-            && let Some((_, batch)) = self.cache.pop_front()
-        {
-            self.cache_bytes -= ENTRY_BYTES + batch.bytes().len();
+        while self.bytes_from(0) + self.cache.len() * ENTRY_BYTES > limit_bytes {
+            self.cache.pop_front();
         }
     }
 
     /// The batches from the one that has this offset, unless some have left the cache.
     pub fn cached_from(&self, offset: i64) -> Option<impl Iterator<Item = &Batch>> {
-        let oldest = self.cache.front().map_or(self.end.offset, |(from, _)| from.offset);
-        let first = self.cache.partition_point(|(_, batch)| batch.end_offset() <= offset);
-        (offset >= oldest).then(|| self.cache.range(first..).map(|(_, batch)| batch))
+        Some(self.cache.range(self.place_of(offset)?..).map(|entry| &entry.batch))
+    }
+
+    /// The size of those.
+    pub fn cached_bytes(&self, offset: i64) -> Option<usize> {
+        Some(self.bytes_from(self.place_of(offset)?))
+    }
+
+    fn place_of(&self, offset: i64) -> Option<usize> {
+        let oldest = self.cache.front().map_or(self.end.offset, |entry| entry.offsets.start);
+        (offset >= oldest).then(|| self.cache.partition_point(|entry| entry.offsets.end <= offset))
+    }
+
+    fn bytes_from(&self, place: usize) -> usize {
+        self.cache.get(place).map_or(0, |entry| self.added_bytes - entry.bytes_before)
     }
 
     /// The nearest place from which to read up to this offset.

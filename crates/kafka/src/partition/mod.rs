@@ -31,6 +31,8 @@ pub use self::saved::CHECKPOINTS_STREAM;
 #[cfg(test)]
 pub use self::saved::Saved;
 use self::saved::SavedCounts;
+use self::scan::KeptScan;
+use crate::memory::Pool;
 use crate::topics::{Topic, Topics};
 use crate::tuning::*;
 
@@ -50,6 +52,7 @@ struct Context {
     env: Env,
     saved: SavedCounts,
     topics: Arc<Topics>,
+    kept_scans: Pool,
     memory_bytes: usize,
     partitions: AtomicUsize,
 }
@@ -62,6 +65,7 @@ impl Context {
 }
 
 pub struct Followed {
+    context: Arc<Context>,
     stream: Stream,
     restarts: Restarts,
     partition: Partition,
@@ -76,6 +80,7 @@ struct State {
     log: Log,
     probes: Probes,
     submitted: Vec<Submission>,
+    scans: Vec<KeptScan>,
     /// Why the follower has ended. The next request starts another.
     failure: Option<Error>,
 }
@@ -92,7 +97,9 @@ struct Probes {
 impl Partitions {
     pub fn new(env: &Env, client: &Client, topics: Arc<Topics>, memory_bytes: usize) -> Self {
         let (saved, partitions) = (SavedCounts::new(client), AtomicUsize::new(0));
-        let context = Arc::new(Context { env: env.clone(), saved, topics, memory_bytes, partitions });
+        let kept_scans = Pool::new(memory_bytes / 8);
+        let context =
+            Arc::new(Context { env: env.clone(), saved, topics, kept_scans, memory_bytes, partitions });
         Self { context, entries: Mutex::default() }
     }
 
@@ -114,12 +121,17 @@ impl Partitions {
             idlest.and_then(|key| entries.remove(&key));
         }
         self.context.partitions.store(entries.len() + 1, Relaxed);
-        let state =
-            State { log: Log::new(head), probes: Probes::default(), submitted: Vec::new(), failure: None };
+        let state = State {
+            log: Log::new(head),
+            probes: Probes::default(),
+            submitted: Vec::new(),
+            scans: Vec::new(),
+            failure: None,
+        };
         let (stream, state, nudge, changed) =
             (topic.stream.clone(), state.into(), Notify::new(), Notify::new());
-        let restarts = topic.description.restarts.clone();
-        let followed = Arc::new(Followed { stream, restarts, partition, state, nudge, changed });
+        let (context, restarts) = (self.context.clone(), topic.description.restarts.clone());
+        let followed = Arc::new(Followed { context, stream, restarts, partition, state, nudge, changed });
         let _follower = env.spawn(follower::run(self.context.clone(), followed.clone()));
         entries.insert(key, Entry { followed: followed.clone(), used_at: env.now(), _follower });
         followed
@@ -199,6 +211,7 @@ impl Followed {
         let mut state = self.state.lock();
         state.submitted.drain(..).for_each(|submission| submission.finish(Err(error.clone().into())));
         state.log.trim_cache(0);
+        state.scans.clear();
         state.failure.get_or_insert(error);
         self.changed.notify_waiters();
     }

@@ -1,49 +1,88 @@
 //! Finds batches by offset or by time: in the cache, or by counting again from a checkpoint.
+//!
+//! A *scan* that has filled a fetch is kept for the next one, and reads ahead meanwhile.
+
+use std::collections::VecDeque;
+use std::time::Instant;
 
 use anabranch_model::{Error, Result};
 use anabranch_records::{Batch, Record};
 
-use super::Followed;
-use crate::tuning::SCAN_WINDOW_BYTES;
+use super::counter::{Checkpoint, Counted, Counter};
+use super::{Followed, State};
+use crate::memory::Room;
+use crate::tuning::{SCAN_KEPT_FOR, SCAN_WINDOW_BYTES};
+
+struct Scan {
+    counter: Counter,
+    /// What has been counted and not yet handed over.
+    ahead: VecDeque<Counted>,
+}
+
+pub(super) struct KeptScan {
+    scan: Scan,
+    pub until: Instant,
+    _room: Room,
+}
+
+impl Scan {
+    fn reached(&self) -> Checkpoint {
+        self.ahead.front().map_or_else(|| self.counter.reached(), |counted| counted.from)
+    }
+
+    fn is_before(&self, end: Checkpoint) -> bool {
+        let (reached, has_more) = (self.reached(), !self.ahead.is_empty() || self.counter.is_before_gap());
+        reached.offset < end.offset && (reached.rank() < end.rank() || has_more)
+    }
+}
 
 impl Followed {
-    /// How many bytes of batches there are from this offset, counting no further than `enough_bytes`. `None` if they are
-    /// not all in the cache.
-    pub fn cached_bytes(&self, offset: i64, enough_bytes: usize) -> Option<usize> {
-        let mut bytes = 0;
-        self.state.lock().log.cached_from(offset)?.any(|batch| {
-            bytes += batch.bytes().len();
-            bytes >= enough_bytes
-        });
-        Some(bytes)
+    /// How many bytes of batches there are from this offset. `None` if they are not all in the cache.
+    pub fn cached_bytes(&self, offset: i64) -> Option<usize> {
+        self.state.lock().log.cached_bytes(offset)
     }
 
     /// Hands over whole batches, from the one that has this offset, until `take` wants no more or the end is reached.
     /// It may be cancelled, and the next call then goes on from where this had got to.
     pub async fn read(&self, offset: i64, mut take: impl FnMut(&Batch) -> bool) -> Result<()> {
-        let (from, end) = {
-            let log = &self.state.lock().log;
+        let (mut scan, end) = {
+            let State { log, scans, .. } = &mut *self.state.lock();
+            let kept = scans.extract_if(.., |it| it.scan.reached().offset == offset).next();
             if let Some(mut batches) = log.cached_from(offset) {
                 batches.all(take);
                 return Ok(());
             }
-            (log.checkpoint_before(offset), log.end)
+            let counter = || self.counter(log.checkpoint_before(offset), SCAN_WINDOW_BYTES);
+            (kept.map_or_else(|| Scan { counter: counter(), ahead: VecDeque::new() }, |it| it.scan), log.end)
         };
-        let mut counter = self.counter(from, SCAN_WINDOW_BYTES);
-        let mut bookmark = scopeguard::guard(from, |reached| self.state.lock().log.add_bookmark(reached));
-        while bookmark.offset < end.offset && (bookmark.rank() < end.rank() || counter.is_before_gap()) {
-            for counted in counter.next().await? {
-                *bookmark = counted.from;
+        let mut bookmark = scopeguard::guard(scan.reached(), |it| self.state.lock().log.add_bookmark(it));
+        while scan.is_before(end) {
+            match scan.ahead.front() {
+                None => scan.ahead = scan.counter.next().await?.into(),
                 // What lies past the end would be beyond the high watermark that goes with it.
-                if counted.batch.first_offset() >= end.offset
-                    || (counted.batch.end_offset() > offset && !take(&counted.batch))
-                {
-                    return Ok(());
+                Some(counted) if counted.batch.first_offset() >= end.offset => break,
+                Some(counted) if counted.batch.end_offset() > offset && !take(&counted.batch) => {
+                    self.keep(scan);
+                    break;
                 }
+                Some(_) => drop(scan.ahead.pop_front()),
             }
-            *bookmark = counter.reached();
+            *bookmark = scan.reached();
         }
         Ok(())
+    }
+
+    /// Unless there is no room. Its subscription has a window on its way, and another that has arrived.
+    fn keep(&self, scan: Scan) {
+        let ahead_bytes = scan.ahead.iter().map(|counted| counted.batch.bytes().len()).sum::<usize>();
+        if let Some(_room) = self.context.kept_scans.try_take(ahead_bytes + 2 * SCAN_WINDOW_BYTES as usize) {
+            self.context.env.count("kafka_scan_kept");
+            self.state.lock().scans.push(KeptScan {
+                scan,
+                until: self.context.env.now() + SCAN_KEPT_FOR,
+                _room,
+            });
+        }
     }
 
     /// The offset and the time of the first record whose time is this or later, from an offset on.

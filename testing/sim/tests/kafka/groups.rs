@@ -109,6 +109,33 @@ fn a_member_that_waits_for_a_slow_one_keeps_its_session_and_the_slow_one_is_drop
 }
 
 #[test]
+fn a_dead_member_is_dropped_and_a_live_one_kept_although_the_coordinator_moves_oftener_than_their_sessions() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 4).await;
+        let (mut live, _dead) = site.pair(site.member(), site.member()).await;
+        let log = site.rig.client.stream(anabranch_kafka::COORDINATORS_STREAM).await.unwrap();
+        let keep_moving = async {
+            for segments in [1, 16].into_iter().cycle() {
+                log.scale(anabranch_client::ScalePlan::To(segments)).await.unwrap();
+                world.sleep(3 * SECOND).await;
+            }
+        };
+        let go_on = async {
+            let told = site.cluster.env.timeout(30 * SECOND, live.keep_beating()).await;
+            assert_eq!(told, Some(RebalanceInProgress));
+            let assigned = site.cluster.env.timeout(5 * SECOND, live.rebalance(4)).await;
+            assert_eq!(assigned, Some(Ok(vec![0, 1, 2, 3])));
+            assert_eq!(site.cluster.env.timeout(20 * SECOND, live.keep_beating()).await, None);
+        };
+        tokio::select! {
+            biased;
+            () = go_on => {}
+            () = keep_moving => unreachable!(),
+        }
+    });
+}
+
+#[test]
 fn a_new_coordinator_waits_neither_for_a_member_that_was_dropped_nor_for_one_that_was_only_joining() {
     World::run(1, |world| async move {
         let site = Site::start(&world, 4).await;

@@ -36,6 +36,25 @@ async fn with_large_batches(world: &World) -> Site {
 }
 
 #[test]
+fn consumers_that_are_behind_get_each_record_once_from_scans_that_read_ahead() {
+    World::run(1, |world| async move {
+        let tuning =
+            anabranch_sim::pipeline::Tuning { kafka_memory_bytes: Some(32 << 20), ..Default::default() };
+        let site = Site::tuned(&world, tuning, 1).await;
+        let values = Vec::from_iter((0..150_u8).map(|it| bytes::Bytes::from(vec![it; 80_000])));
+        for (part, segments) in values.chunks(50).zip([2, 1, 3]) {
+            let batches = part.iter().map(|it| anabranch_sim::kafka::batch(None, [(0, it.clone())]));
+            site.produce(0, &Vec::from_iter(batches)).await;
+            site.scale(segments).await;
+        }
+        // Two thirds of them fit in the cache.
+        let (address, expected) = (&site.cluster.seeds[0], Vec::from_iter((0..).zip(values)));
+        let (first, second) = tokio::join!(site.read(address, 0), site.read(address, 0));
+        assert!(first == expected && second == expected && world.count("kafka_scan_kept") > 4);
+    });
+}
+
+#[test]
 fn a_fetch_that_starts_inside_a_batch_gets_all_of_it_however_little_it_asks_for() {
     World::run(1, |world| async move {
         let site = with_large_batches(&world).await;
