@@ -35,7 +35,7 @@ Hosts were sampled 999 times a second with call stacks, on the busy machine at l
 | An object's appends are recorded 512 at a time. The collector waits meanwhile, since the object may look unused until the last | The same 3.8% of the CPU, in holds of under 1 ms |
 | Events are checked and copied by the thread that received them, and a call takes the lock once for each container | Taking transactions' appends fell from 7.1% to 5.3%, and the part under the lock from 4.5% to 2.2% |
 | Readers and orders leave the inbox alone, and a read that the cache holds takes the cache's lock once | Subscriptions fell from 17.0% to 13.4%. Some of that moved to the driver |
-| Every small write goes through the inbox, and the driver sorts a beat by segment | Each segment gets one extent for a beat. See below |
+| Every small write goes through the inbox, and the driver sorts a beat by segment | Each segment gets one extent for a beat. In two pipelines that ran at the same time, hosts took 1.49 cores with the sort and 1.54 without |
 | Anonymous writers' marks are in a hash table with a random key | Finding one fell from 2.4% to 1.3% on the pipeline |
 | A host keeps each ticket's key and client | Opening a datagram fell from 5.2% to 3.5% on the pipeline. Four hashes for each event became one |
 | Each sender's held appends are summed as they come | Planning objects fell from 1.2% to 0.9% |
@@ -56,6 +56,23 @@ The later profiles are of a build with frame pointers and incremental compilatio
 The first dense run lost 0.9 cores to other tenants and the second none, but the undisturbed run of a1eed22a above agrees with it: 26.9 ms and 9.5 cores.
 
 **The pipeline's score has not moved.** We had expected a tenth. Its hosts have one thread, so nothing waited for the lock, and what was taken off the terminals' path is about 4% of a host.
+
+## One host's ceiling
+
+`scripts/bench-ceiling` ran 82142a3e on the busy machine, with commits every 3 s. Each row is one run.
+
+| cores | events a second | cores used | ack p99, ms | outcome |
+| --- | --- | --- | --- | --- |
+| 1 | 20,000 | 0.7 | 17 | passes |
+| 1 | 35,000 | 1.0 | 512 | its thread is full |
+| 2 | 35,000 | 1.2 | 18 | passes |
+| 2 | 50,000 | 1.5 | 18 | commit p99 546 ms |
+| 4 | 70,000 | 2.3 | 13 | passes. No higher rate was run to its end |
+
+On eight cores, an earlier build of these changes took 150,000 a second with 4.8 cores. Until the profiler began, each half second had an ack p99 of 11 to 25 ms, and the slowest commit of each second took 20 to 200 ms. Both then grew, and the run failed.
+Its four urgent threads were at 0.58 to 0.75, and its four others at under 0.5. Each container took a snapshot of 8 ms every 0.8 s. **200,000 a second is missed,** and sixteen cores were not run.
+
+Two things are worth trying. When threads are short, `Layout::for_demand` divides them by load, though urgent threads should be filled less than others. And reading the sockets at the half beat too would halve the burst that writers wait for.
 
 ## What was not built
 
