@@ -46,7 +46,7 @@ Most of the workers' gain came earlier, from boxing the slow path of `Worker::wr
 
 - **At the full rate, the generator fills first.** Its twelve terminal threads were all at 100%, while no host thread was over 56% and 15% of the machine was idle. Twelve may be too few (`CROWDED_THREAD_FACTOR`). With thirty, and nine hosts, they took 18 cores and the machine was full.
 - **At half the rate, probably fresh memory.** When the backlog began, the threads that touch memory ahead of its use took 3.5 cores, clearing pages was 15% of the hosts' samples, and the virtual cores waited 18 s for real ones in that run. That is a coincidence in time, and no proof. Touch the machine's memory before the next run.
-- **In a cold start, perhaps the hosts' own connections.** Most failed appends said that a host could not be reached, and thousands of clients then bypassed their gateway. A host dials another only when it first relays, and on one machine that handshake waits behind the clients'. Try dialling ahead.
+- **In a cold start, perhaps the hosts' own connections.** Most failed appends said that a host could not be reached, and thousands of clients then bypassed their gateway. A host dials another only when it first relays, and on one machine that handshake waits behind the clients'. That guess [was wrong](bugs/2161-oldest-handshake-first.md).
 - **A terminal's write has no hot spot.** It takes about 43 µs at 40,000 a second. Half is in the kernel, and half of that is the generator's sleeping. No function of the client has over 1.5%.
 
 ## What was tried or considered, and lost

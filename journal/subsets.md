@@ -31,6 +31,8 @@ Only the last was built. The others were reasoned about.
 
 The four streams moved once each. For 150 hosts, the policy's own tests give 46 hosts to each output and 12 to the audit stream.
 
+On 150 separate machines, `fenwick-double.toml`'s four streams moved 2.2 and 3.2 s after the load began, and were not given other subsets later. A host still had 6,200 sockets, with 6,000 workers and 80,000 terminals in the cluster. Workers that commit before the move dial every host, and keep those connections for a minute or two.
+
 ## What it costs
 
 - **A lone stage still calls every host.** A fixed cap would leave hosts idle, and the rule for hot hosts would undo it.

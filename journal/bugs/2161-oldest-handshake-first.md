@@ -13,6 +13,17 @@ On one machine, hosts and clients share an address, and so a queue. A relay that
 
 A handshake that has begun goes first, and then an address's newest. A batch has sixteen steps for each of up to eight threads.
 
+## What is left
+
+These are single runs of `cold-start.toml` at a fifth of its load, with all 12,000 clients, on 20 cores of a crowded machine. The programs were debug builds, and the second has every other change since the first too.
+
+| | longest wait | ack p99 | clients' CPU |
+| --- | --- | --- | --- |
+| 441d3de7 | 16.3 s | 9.7 s | 78 s |
+| cfa7978a | **8.9 s** | 0.22 s | 66 s |
+
+**So the limit of 5 s is still missed,** and the full load has not been run since. The longest waits were not traced. The first suspect is a client whose dial has timed out, since each timeout doubles its next.
+
 ## Test
 
 `a_crowd_that_is_too_large_for_a_host_has_as_many_handshakes_finished_as_can_be` models the queue alone. The simulator cannot show it, since computing takes no time there.
