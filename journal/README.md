@@ -42,6 +42,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [host-rooms](host-rooms.md): dividing the host into a node, a shard, a service and a front end, and showing that nothing changed.
 - [cost-under-overload](cost-under-overload.md): keeping an event's cost down on an overloaded host, and slowing writers evenly on slow storage.
 - [one-rule-for-waiting](one-rule-for-waiting.md): ending the limit on writers that throttled itself, and the detours round a host that is only busy.
+- [overload-measured](overload-measured.md): why that rule missed its targets on real processes, congestion windows for writers, and what still misses.
 - [one-round-commits](one-round-commits.md): why a worker stops its input just before a long tick, and why objects stay on their host's machine.
 - [long-term-storage](long-term-storage.md): making a put durable, and cheap.
 - [object-identity](object-identity.md): why a copy of a cluster cannot destroy the original's objects, even if nothing detects it.

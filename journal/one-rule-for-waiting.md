@@ -10,6 +10,8 @@ Three things went wrong when a container had more to do than it could.
 
 ## The rule
 
+Its two rules for writers [have been changed since](overload-measured.md).
+
 An append that a container holds stays there, and the host says so. What may be on its way to the log follows the log's delay. No rate is kept for writers.
 
 | part | why |

@@ -9,5 +9,6 @@
 | retention has emptied and forgotten a segment that its idle writer knows | that segment's successors went with it |
 
 The first could be mended by asking every container for the name, and tracing from the stream's first segments. Any caller could then make a host call all the others, so that needs a limit. It has not been tried.
+A container knows a stream's name, but not whether it is a topic. A topic that was opened as a plain stream would have its records stored in the wrong form, so containers must first be told that, for the streams of earlier releases too.
 
 `an_append_needs_no_controller_at_a_host_that_has_not_seen_its_stream` is expected to fail.

@@ -10,7 +10,14 @@
 One seed of the second case was traced packet by packet. An ordinary machine sends 1,740 packets a second, of which 410 answer terminals, 520 go to log servers, and 470 to other hosts, mostly as probes.
 Each host also uploads an object of a few hundred packets now and then, which keeps 10 to 25 ms in its queue for some tenths of a second. That is no after-effect of the choke, and alone exceeds the limit.
 
-Closing this needs uploads that yield to writers, and cheaper probes. Padding only one probe in four would save a tenth of the packets, but would find a lossy link later. Neither has been built.
+**Uploads are not the main cause.** With two containers for each host, both tests were run as they are, and with tiering put off until after their end. These are the p99s of writes in ms, at seeds 0 to 5.
+
+| limits | with uploads | without |
+| --- | --- | --- |
+| 5,000 and 2,500 | 33, 35, 133, 40, 35, 26 | 29, 28, 36, 27, 217, under 25 |
+| 3,500 and 2,500 | 113, 45, 160, 260, 244, 64 | 34, 32, 123, 236, 183, 32 |
+
+So uploads that yield would gain about 7 ms in the good seeds, and close neither case. Closing this needs fewer packets. Padding only one probe in four would save a tenth of them, but would find a lossy link later. That has not been built.
 
 | mended case | cause | rule now |
 | --- | --- | --- |

@@ -147,6 +147,14 @@ pub const MAX_LONE_WRITES: usize = 64;
 pub const EVENT_OVERHEAD_BYTES: usize = 256;
 /// A backlog goes in several calls, so that the first is being stored while the next travels.
 pub const FULL_CALL_BYTES: usize = 1 << 20;
+/// A container that takes longer over a write has a queue, and is sent only what it stores in this time. No sound log is so slow.
+pub const TARGET_WRITE_DELAY: Duration = Duration::from_secs(1);
+/// And this much more, by which a new client gains on the others. A host's queue has room for hundreds of these.
+pub const LEAST_WRITE_WINDOW_BYTES: u64 = 128 << 10;
+/// A full window opens again once this much is free. Otherwise each event would soon travel alone.
+pub const LEAST_WRITE_BURST_BYTES: u64 = LEAST_WRITE_WINDOW_BYTES / 4;
+/// While lanes take turns, no event overtakes one that is older by more. At ten times the capacity that spares it a second.
+pub const LONGEST_OVERTAKING: Duration = Duration::from_millis(100);
 /// Some tens of microseconds, which is as long as the sending task holds its lock.
 pub const SPINS_BEFORE_SLEEP: usize = 1000;
 

@@ -80,18 +80,12 @@ pub(crate) const OVERLOAD_SPAN: Duration = Duration::from_secs(1);
 pub(crate) const BEHIND_FROM_SHARE: f64 = 0.5;
 /// It stays so down to this share, since all that is overdue takes the log as soon as it is not.
 pub(crate) const BEHIND_UNTIL_SHARE: f64 = 0.1;
-/// Below this share it has time to spare again, which writers may use.
-pub(crate) const EASING_BELOW_SHARE: f64 = 0.25;
-/// Writers' backlog after a failover, or any other burst, has been stored by then.
+/// Writers' backlog after a failover, or any other burst, has been stored by then, and a stage has lost less time.
 pub(crate) const LASTING_OVERLOAD: Duration = Duration::from_secs(10);
-/// After that they may get this far ahead of their stage, whose input is gathered for up to a second.
-pub(crate) const TOLERATED_STAGE_LAG: Duration = Duration::from_secs(3);
-/// And this much further, so that a quiet stream never counts.
+/// Writers may always get this far ahead of their stage, so that a quiet stream never counts.
 pub(crate) const LEAST_STAGE_LAG_BYTES: u64 = 1 << 20;
 /// A stage that has read nothing for this long has stopped, and is not waited for.
 pub(crate) const STAGE_GONE_AFTER: Duration = Duration::from_secs(5);
-/// Writers that yield to their stage keep one part in this many of the window, so that quiet streams go on.
-pub(crate) const YIELDED_WINDOW_SHARE: u64 = 16;
 /// Starvation is judged over this long, which is a few of the periods in which a kernel enforces a quota of processor time.
 pub(crate) const STARVATION_SPAN: Duration = Duration::from_millis(250);
 /// A host is starved if it was kept from running for this share of that.

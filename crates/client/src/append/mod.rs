@@ -6,6 +6,7 @@
 
 mod chain;
 mod chained_transaction;
+mod congestion;
 mod forgotten;
 mod lookup;
 mod map_cache;
@@ -54,6 +55,8 @@ pub trait Appender: Send + 'static {
     }
     /// Each append taken is answered once, in any order.
     fn answer(&mut self, now: Instant, ticket: InFlightAppend, outcome: Outcome);
+    /// Called once for each call's appends to a container, before they are answered. A failure has no time.
+    fn note_round_trip(&mut self, _container: ContainerId, _bytes: u64, _stored_in: Option<Duration>) {}
     /// Work that answers have left, to be done without the sender's lock, which callers on other threads are waiting for.
     fn take_errand(&mut self) -> Option<Box<dyn FnOnce()>> {
         None

@@ -4,14 +4,17 @@
 //! time. The sender pauses between probes. Once one is taken, or the container has moved, the lanes take turns within a
 //! window that doubles with each round trip. So a host that is throttling is not sent the whole backlog for each little
 //! that it can take. The lane that has waited longest goes first, so none starves.
+//!
+//! Writers' lanes also take turns while their container's [congestion window](super::congestion) is full.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anabranch_model::ContainerId;
 use anabranch_wire::calls::events::MAX_APPEND_BYTES;
 
 use super::InFlightAppend;
+use super::congestion::CongestionWindows;
 use crate::transport::Resume;
 use crate::tuning::SHORTEST_RETRY_PAUSE;
 
@@ -25,8 +28,8 @@ pub trait Probing {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SendLimit {
     All,
-    /// The next append.
-    One,
+    /// The next append. It gives since when the next lane has waited, if there is one.
+    One(Option<Instant>),
     Probe,
 }
 
@@ -35,6 +38,8 @@ pub struct SendWindows<L> {
     due: Option<Instant>,
     /// A container that is not here has its gate wide open.
     held: BTreeMap<ContainerId, Held<L>>,
+    /// `None` for a transaction, whose appends a host may hold on purpose.
+    congestion: Option<CongestionWindows>,
 }
 
 struct Held<L> {
@@ -45,6 +50,10 @@ struct Held<L> {
 }
 
 impl<L: Copy + Ord> Held<L> {
+    fn new(gate: Gate) -> Self {
+        Self { lanes: BTreeMap::new(), turns: BTreeSet::new(), gate }
+    }
+
     fn add(&mut self, lane: L, since: Instant) {
         let since = self.remove(lane).map_or(since, |earlier| earlier.min(since));
         self.lanes.insert(lane, since);
@@ -78,19 +87,19 @@ impl Gate {
         Self::Ajar { since: now, window_bytes: MAX_APPEND_BYTES as u64, flying_bytes: 0 }
     }
 
-    fn due(&self) -> Option<Instant> {
+    fn due(&self, is_congested: bool) -> Option<Instant> {
         match self {
             Self::Shut { next_probe, .. } => *next_probe,
             Self::Ajar { since, window_bytes, flying_bytes } => {
-                (flying_bytes < window_bytes).then_some(*since)
+                (flying_bytes < window_bytes && !is_congested).then_some(*since)
             }
         }
     }
 
-    fn send_limit(&self) -> SendLimit {
+    fn send_limit(&self, next_since: Option<Instant>) -> SendLimit {
         match self {
             Self::Shut { .. } => SendLimit::Probe,
-            Self::Ajar { .. } => SendLimit::One,
+            Self::Ajar { .. } => SendLimit::One(next_since),
         }
     }
 
@@ -104,7 +113,20 @@ impl Gate {
 
 impl<L: Copy + Ord> SendWindows<L> {
     pub fn new() -> Self {
-        Self { ready: Vec::new(), due: None, held: BTreeMap::new() }
+        Self { ready: Vec::new(), due: None, held: BTreeMap::new(), congestion: None }
+    }
+
+    /// Every answer must then be given to [`SendWindows::note_round_trip`] too.
+    pub fn with_congestion_windows() -> Self {
+        Self { congestion: Some(CongestionWindows::default()), ..Self::new() }
+    }
+
+    pub fn note_round_trip(&mut self, container: ContainerId, bytes: u64, stored_in: Option<Duration>) {
+        let Some(congestion) = &mut self.congestion else { return };
+        congestion.note_answered(container, bytes, stored_in);
+        if !self.held.contains_key(&container) {
+            congestion.forget_if_idle(container);
+        }
     }
 
     /// Notes that a lane has something to send. If that is an old event again, `due` is when it was first.
@@ -133,7 +155,7 @@ impl<L: Copy + Ord> SendWindows<L> {
     pub fn shut(&mut self, container: ContainerId, now: Instant) {
         let shut = || Gate::shut(now, now);
         let held = self.held.entry(container).or_insert_with(|| {
-            let mut held = Held { lanes: BTreeMap::new(), turns: BTreeSet::new(), gate: shut() };
+            let mut held = Held::new(shut());
             let ready = self.ready.extract_if(.., |(other, ..)| *other == container);
             ready.for_each(|(_, lane, due)| held.add(lane, due));
             held
@@ -168,29 +190,45 @@ impl<L: Copy + Ord> SendWindows<L> {
     }
 
     pub fn due(&self) -> Option<Instant> {
-        self.held.values().filter_map(|held| held.gate.due()).chain(self.due).min()
+        let gates = self.held.iter().filter_map(|(&it, held)| held.gate.due(is_full(&self.congestion, it)));
+        gates.chain(self.due).min()
     }
 
-    /// Has each lane that is due `send`, which gives the bytes sent. A held lane stays until it has nothing to send.
-    pub fn release(&mut self, now: Instant, mut send: impl FnMut(L, SendLimit) -> u32) {
+    /// Has each lane that is due `send`. That gives the bytes sent, and since when the lane has waited if it may have more.
+    pub fn release(&mut self, now: Instant, mut send: impl FnMut(L, SendLimit) -> (u32, Option<Instant>)) {
+        let Self { ready, held, congestion, .. } = self;
         if self.due.take_if(|due| *due <= now).is_some() {
-            for (_, lane, _) in self.ready.drain(..) {
-                send(lane, SendLimit::All);
+            for (container, lane, due) in ready.drain(..) {
+                if is_full(congestion, container) {
+                    held.entry(container).or_insert_with(|| Held::new(Gate::ajar(now))).add(lane, due);
+                } else {
+                    let (bytes, _) = send(lane, SendLimit::All);
+                    congestion.iter_mut().for_each(|it| it.note_sent(container, bytes));
+                }
             }
         }
-        self.held.retain(|_, held| {
-            while held.gate.due().is_some_and(|due| due <= now) {
-                let Some(&(since, lane)) = held.turns.first() else { return false };
-                let send_limit = held.gate.send_limit();
+        held.retain(|&container, held| {
+            while held.gate.due(is_full(congestion, container)).is_some_and(|due| due <= now) {
+                let Some(&(since, lane)) = held.turns.first() else {
+                    congestion.iter_mut().for_each(|it| it.forget_if_idle(container));
+                    return false;
+                };
                 held.remove(lane);
-                if let bytes @ 1.. = send(lane, send_limit) {
+                let send_limit = held.gate.send_limit(held.turns.first().map(|(since, _)| *since));
+                if let (bytes @ 1.., next_since) = send(lane, send_limit) {
                     held.gate.note_sent(bytes);
-                    held.add(lane, if send_limit == SendLimit::Probe { since } else { now });
+                    congestion.iter_mut().for_each(|it| it.note_sent(container, bytes));
+                    let since = if send_limit == SendLimit::Probe { Some(since) } else { next_since };
+                    since.into_iter().for_each(|since| held.add(lane, since));
                 }
             }
             true
         });
     }
+}
+
+fn is_full(congestion: &Option<CongestionWindows>, container: ContainerId) -> bool {
+    congestion.as_ref().is_some_and(|it| it.is_full(container))
 }
 
 impl<L> Probing for SendWindows<L> {
@@ -200,6 +238,9 @@ impl<L> Probing for SendWindows<L> {
     }
 
     fn resume(&mut self, container: ContainerId, why: Resume, now: Instant) {
+        if why == Resume::Moved {
+            self.congestion.iter_mut().for_each(|it| it.open(container));
+        }
         if let Some(Held { gate, .. }) = self.held.get_mut(&container)
             && let Gate::Shut { since, .. } = *gate
         {
@@ -249,7 +290,7 @@ mod tests {
         send_windows.release(now, |lane, send_limit| {
             assert!(send_limit != SendLimit::All, "the whole backlog was sent");
             turns.push(lane);
-            APPEND_BYTES
+            (APPEND_BYTES, Some(now))
         });
         turns
     }

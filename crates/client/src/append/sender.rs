@@ -333,7 +333,10 @@ impl<A: Appender> AppendSender<A> {
         for tickets in tickets.chunk_by(|a, b| a.append.container == b.append.container) {
             let (container, own) = (tickets[0].append.container, &outcomes.as_slice()[..tickets.len()]);
             state.appender.set_clock(container, clock);
-            if let Some(error) = own.iter().find_map(failure) {
+            let (bytes, error) =
+                (tickets.iter().map(|it| u64::from(it.append.bytes)), own.iter().find_map(failure));
+            state.appender.note_round_trip(container, bytes.sum(), error.is_none().then(|| now - sent));
+            if let Some(error) = error {
                 env.count("client_append_failed");
                 state.last_error = Some(error.clone());
             } else if !own.contains(&Outcome::Stale) {

@@ -128,7 +128,7 @@ impl Lane {
         let wanted = match send_limit {
             _ if self.sent == self.appends.len() => return,
             SendLimit::All => std::mem::replace(&mut self.sent, self.appends.len())..self.sent,
-            SendLimit::One => {
+            SendLimit::One(_) => {
                 self.sent += 1;
                 self.sent - 1..self.sent
             }

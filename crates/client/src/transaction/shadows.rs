@@ -450,7 +450,7 @@ impl Appender for Shadows {
             let lane = self.lanes.get_mut(&segment).expect(LANES_STAY);
             let max_defer = if send_limit == SendLimit::All { max_defer } else { Duration::ZERO };
             lane.send(self.who, send_limit, max_defer, &mut outgoing_appends);
-            outgoing_appends[before..].iter().map(|outgoing| outgoing.ticket.append.bytes).sum()
+            (outgoing_appends[before..].iter().map(|outgoing| outgoing.ticket.append.bytes).sum(), Some(now))
         });
         if self.pacing.is_short {
             outgoing_appends.iter_mut().for_each(|outgoing| outgoing.max_defer = Write::LOG_ONLY);

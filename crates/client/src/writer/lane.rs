@@ -10,7 +10,7 @@ use anabranch_wire::used_numbers::Gaps;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::append::{InFlightAppend, Number, OutgoingAppend, Pass, Searched, SendLimit};
-use crate::tuning::SMALL_APPEND_BYTES;
+use crate::tuning::{LONGEST_OVERTAKING, SMALL_APPEND_BYTES};
 
 pub struct Pending {
     pub sequence: Sequence,
@@ -121,6 +121,10 @@ impl Lane {
         self.sent == self.events.len()
     }
 
+    pub fn unsent_since(&self) -> Option<Instant> {
+        self.events.get(self.sent).map(|pending| pending.accepted_at)
+    }
+
     /// For a container that is late. Holds further events back, as Nagle's algorithm does, if a little is unanswered.
     /// They would go by a connection, at three times the packets. Returns whether it has.
     pub fn hold_back(&mut self) -> bool {
@@ -143,6 +147,8 @@ impl Lane {
     }
 
     /// The next append, if anything is unsent. An event keeps its stamp for as long as it may have been stored.
+    ///
+    /// While lanes take turns, it has no event that is much newer than the next lane's backlog.
     pub fn send(
         &mut self,
         writer: WriterId,
@@ -153,7 +159,12 @@ impl Lane {
     ) -> Option<OutgoingAppend> {
         let (from, most_bytes) =
             if send_limit == SendLimit::Probe { (0, 0) } else { (self.sent, self.append_bytes) };
-        self.events.get(self.sent)?;
+        let oldest = self.unsent_since()?;
+        let newest = match send_limit {
+            SendLimit::One(next_since) => next_since.map(|since| since.max(oldest) + LONGEST_OVERTAKING),
+            SendLimit::All | SendLimit::Probe => None,
+        };
+        let has_turn = |pending: &Pending| newest.is_none_or(|newest| pending.accepted_at <= newest);
         let first = self.events[from].sequence;
         let previous = from.checked_sub(1).map_or(Sequence(0), |before| self.events[before].sequence);
         let (mut opening, mut most_events) = (opening, usize::MAX);
@@ -162,7 +173,7 @@ impl Lane {
             let fitting = self.events.range(from..).take_while(|pending| {
                 let before = bytes;
                 bytes += pending.event.encoded().len();
-                before == 0 || bytes <= most_bytes
+                before == 0 || (bytes <= most_bytes && has_turn(pending))
             });
             (opening.gaps, most_events) = Gaps::of(fitting.map(|pending| pending.sequence));
         }
@@ -180,7 +191,7 @@ impl Lane {
         let (mut body, mut bytes) = (Vec::with_capacity(1), 0);
         for pending in self.events.range_mut(from..).take(most_events) {
             let encoded = pending.event.encoded();
-            if bytes > 0 && bytes + encoded.len() > most_bytes {
+            if bytes > 0 && (bytes + encoded.len() > most_bytes || !has_turn(pending)) {
                 break;
             }
             bytes += encoded.len();

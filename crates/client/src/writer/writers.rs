@@ -72,7 +72,7 @@ impl Writers {
             lone_writes: LoneWrites::default(),
             is_refreshing: false,
             writer_segments,
-            send_windows: SendWindows::new(),
+            send_windows: SendWindows::with_congestion_windows(),
             clocks: FxHashMap::default(),
             first_clock: clock,
             delays: ExpectedDelays::default(),
@@ -257,7 +257,7 @@ impl Writers {
         match verdict {
             LaneAction::GoOn if !lane.events.is_empty() => {
                 if lane.release() {
-                    send_windows.enqueue(segment.container, (writer, segment.id), now);
+                    send_windows.enqueue(segment.container, (writer, segment.id), lane.events[0].accepted_at);
                 }
             }
             LaneAction::GoOn | LaneAction::Sealed => {
@@ -318,15 +318,15 @@ impl Appender for Writers {
             let has_term = self.writer_segments.outbid.is_none();
             let Some(queue) = self.queues.get_mut(&writer).filter(|queue| has_term && !queue.is_stopped())
             else {
-                return 0;
+                return (0, None);
             };
             let acknowledged = queue.acknowledged();
-            let Some(lane) = queue.lane(segment) else { return 0 };
+            let Some(lane) = queue.lane(segment) else { return (0, None) };
             if send_limit == SendLimit::All
                 && !self.delays.of(lane.segment.container).is_zero()
                 && lane.hold_back()
             {
-                return 0;
+                return (0, None);
             }
             let WriterSegments { tally, numbers, layout, term, .. } = &mut self.writer_segments;
             let opening = tally.as_ref().map(|tally| {
@@ -338,7 +338,8 @@ impl Appender for Writers {
             let appends = std::iter::from_fn(|| lane.send(writer, opening, acknowledged, send_limit, stamp));
             let before = outgoing_appends.len();
             outgoing_appends.extend(appends.take(if send_limit == SendLimit::All { usize::MAX } else { 1 }));
-            outgoing_appends[before..].iter().map(|outgoing| outgoing.ticket.append.bytes).sum()
+            let bytes = outgoing_appends[before..].iter().map(|outgoing| outgoing.ticket.append.bytes).sum();
+            (bytes, lane.unsent_since())
         });
         if !outgoing_appends.is_empty() {
             self.lingering_bytes = 0;
@@ -358,6 +359,10 @@ impl Appender for Writers {
             _ => false,
         };
         self.send_windows.answered(ticket, served, now);
+    }
+
+    fn note_round_trip(&mut self, container: ContainerId, bytes: u64, stored_in: Option<Duration>) {
+        self.send_windows.note_round_trip(container, bytes, stored_in);
     }
 
     fn take_errand(&mut self) -> Option<Box<dyn FnOnce()>> {

@@ -93,6 +93,8 @@ pub(crate) struct Admission {
     /// Only those with appends waiting.
     groups: BTreeMap<Group, Lanes>,
     unopened: BTreeSet<StreamId>,
+    /// These get no turns. See [`stage_lag`](super::stage_lag).
+    paused: BTreeSet<Group>,
     /// By class.
     turns: [FairQueue<Group, Sender>; 2],
     /// How much more writers have been given than the others, at times when either could have gone.
@@ -147,6 +149,30 @@ impl Admission {
         lane.class().is_none() || self.groups.contains_key(&lane.group)
     }
 
+    /// The class in which a lane's append may go at once, if there is room and no other is waiting for its turn.
+    pub fn free_class(&self, lane: Lane) -> Option<Class> {
+        lane.class().filter(|&class| self.next(class).is_none() && !self.paused.contains(&lane.group))
+    }
+
+    pub fn pause_writers(&mut self, stream: StreamId) {
+        let group = Group { kind: Kind::Writer, stream };
+        if self.paused.insert(group) {
+            self.turns[Class::Writers as usize].withdraw(group);
+        }
+    }
+
+    pub fn resume_writers_unless(&mut self, must_wait: impl Fn(StreamId) -> bool) {
+        for group in self.paused.extract_if(.., |group| !must_wait(group.stream)) {
+            for (&sender, queue) in self.groups.get(&group).into_iter().flat_map(|lanes| &lanes.queues) {
+                self.turns[Class::Writers as usize].enter(
+                    group,
+                    sender,
+                    queue.appends[0].events.len() as u64,
+                );
+            }
+        }
+    }
+
     /// Gives back what was waiting for a stream to be opened.
     pub fn take_unopened(&mut self, stream: StreamId) -> Vec<Pending> {
         self.unopened.remove(&stream);
@@ -192,7 +218,9 @@ impl Admission {
         let is_new = queue.appends.is_empty();
         queue.appends.push_back(pending);
         match lane.class() {
-            Some(class) if is_new => self.turns[class as usize].enter(lane.group, lane.sender, bytes),
+            Some(class) if is_new && !self.paused.contains(&lane.group) => {
+                self.turns[class as usize].enter(lane.group, lane.sender, bytes)
+            }
             Some(_) => {}
             None => drop(self.unopened.insert(lane.group.stream)),
         }
@@ -238,7 +266,9 @@ impl Admission {
     pub fn charge(&mut self, Turn { lane, class, is_contested }: Turn, stored_bytes: u64) {
         let next_bytes = self.first(lane).map(|next| self.weighed(lane, next.events.len() as u64));
         let charged_bytes = self.weighed(lane, stored_bytes);
-        self.turns[class as usize].serve(lane.group, lane.sender, charged_bytes, next_bytes);
+        if !self.paused.contains(&lane.group) {
+            self.turns[class as usize].serve(lane.group, lane.sender, charged_bytes, next_bytes);
+        }
         if is_contested {
             self.writers_lead_bytes += stored_bytes as i64 * if class == Class::Writers { 1 } else { -1 };
         }
@@ -315,6 +345,31 @@ mod tests {
                 lane
             });
             assert!(flood != terminals && Vec::from_iter(turns).contains(&terminals));
+        });
+    }
+
+    #[test]
+    fn a_paused_streams_writers_keep_their_places_and_hold_up_no_other_stream() {
+        World::run(0, async |world| {
+            let (mut admission, [paused, other]) =
+                (Admission::new(u64::MAX), [1, 2].map(|it| lane(Kind::Writer, it)));
+            let turns = |admission: &mut Admission| {
+                Vec::from_iter(std::iter::from_fn(|| {
+                    let (turn @ Turn { lane, .. }, _) = admission.pop(|_, _| true)?;
+                    admission.pause_writers(paused.group.stream);
+                    admission.charge(turn, 1);
+                    Some(lane)
+                }))
+            };
+            for lane in [paused, paused, other, other] {
+                admission.push(lane, pending(1), &world.env());
+            }
+            assert_eq!(turns(&mut admission), [paused, other, other]);
+            assert_eq!([paused, other].map(|it| admission.free_class(it)), [None, Some(Class::Writers)]);
+            admission.resume_writers_unless(|_| false);
+            assert!(turns(&mut admission) == [paused] && admission.is_empty());
+            admission.push(paused, pending(1), &world.env());
+            assert_eq!(turns(&mut admission), []);
         });
     }
 

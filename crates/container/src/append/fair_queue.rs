@@ -73,6 +73,13 @@ impl<G: Copy + Ord, L: Copy + Ord> FairQueue<G, L> {
         }
     }
 
+    /// Forgets a group, with what it was owed or had been given.
+    pub fn withdraw(&mut self, id: G) {
+        let lanes = Vec::from_iter(self.groups.get(&id).into_iter().flat_map(|it| it.lanes.keys().copied()));
+        lanes.into_iter().for_each(|lane| _ = self.remove(id, lane));
+        self.groups.remove(&id);
+    }
+
     /// Stretches or shrinks what is left of a group's turns, if its number of lanes has changed enough.
     fn adjust_cost(&mut self, id: G) {
         let group = &self.groups[&id];

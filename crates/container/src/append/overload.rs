@@ -10,8 +10,7 @@ use std::time::{Duration, Instant};
 use anabranch_model::Lsn;
 
 use crate::tuning::{
-    BEHIND_FROM_SHARE, BEHIND_UNTIL_SHARE, BEST_LATENCY_DRIFT, EASING_BELOW_SHARE, OVERLOAD_SPAN,
-    STANDING_DELAY,
+    BEHIND_FROM_SHARE, BEHIND_UNTIL_SHARE, BEST_LATENCY_DRIFT, OVERLOAD_SPAN, STANDING_DELAY,
 };
 
 pub struct OverloadDetector {
@@ -21,13 +20,22 @@ pub struct OverloadDetector {
     timed: Option<(Lsn, Instant)>,
     /// A moving average of the share of time that was overloaded.
     share: f64,
+    /// The same, for the thread alone.
+    busy_share: f64,
     updated: Instant,
     is_behind: bool,
 }
 
 impl OverloadDetector {
     pub fn new(now: Instant) -> Self {
-        Self { best_latency: Duration::MAX, timed: None, share: 0.0, updated: now, is_behind: false }
+        Self {
+            best_latency: Duration::MAX,
+            timed: None,
+            share: 0.0,
+            busy_share: 0.0,
+            updated: now,
+            is_behind: false,
+        }
     }
 
     pub fn is_behind(&self) -> bool {
@@ -39,8 +47,9 @@ impl OverloadDetector {
         self.share > BEHIND_FROM_SHARE
     }
 
-    pub fn is_easing(&self) -> bool {
-        self.share < EASING_BELOW_SHARE
+    /// Whether the host's own work has a part in that, and not just its log's disks or the network.
+    pub fn is_busy(&self) -> bool {
+        self.busy_share > BEHIND_UNTIL_SHARE
     }
 
     /// How long the log has owed an acknowledgement.
@@ -62,9 +71,11 @@ impl OverloadDetector {
         }
         // An entry may have to wait for one sync before its own.
         let queued = waited.saturating_sub(self.best_latency.saturating_mul(2));
-        let overloaded = queued.max(awake_for).saturating_sub(STANDING_DELAY).min(elapsed);
         let decay = |span: Duration| (-span.div_duration_f64(OVERLOAD_SPAN)).exp();
-        self.share = self.share * decay(elapsed) + 1.0 - decay(overloaded);
+        let kept = decay(elapsed);
+        let added = |delay: Duration| 1.0 - decay(delay.saturating_sub(STANDING_DELAY).min(elapsed));
+        self.share = self.share * kept + added(queued.max(awake_for));
+        self.busy_share = self.busy_share * kept + added(awake_for);
         let was_behind = self.is_behind;
         self.is_behind = self.share > if was_behind { BEHIND_UNTIL_SHARE } else { BEHIND_FROM_SHARE };
         self.is_behind && !was_behind
@@ -96,6 +107,22 @@ mod tests {
         let (calm, expected) = ((3000, 2, 8), [false, false, true, false]);
         assert_eq!(is_behind_after([calm, (300, 2, 300), (2000, 2, 300), calm]), expected);
         assert_eq!(is_behind_after([calm, (300, 100, 1), (2000, 100, 1), calm]), expected);
+    }
+
+    #[test]
+    fn a_late_log_does_not_make_its_host_busy() {
+        let mut now = World::run(0, async |world| world.env().now());
+        let (mut detector, step) = (OverloadDetector::new(now), Duration::from_millis(100));
+        detector.on_sent(Lsn(1), now);
+        detector.update(now, Lsn(1), Duration::ZERO);
+        for awake_for in [Duration::ZERO, step] {
+            for _ in 0..20 {
+                detector.on_sent(Lsn(1), now);
+                now += step;
+                detector.update(now, Lsn(1), awake_for);
+            }
+            assert!(detector.is_behind() && detector.is_busy() != awake_for.is_zero());
+        }
     }
 
     #[test]

@@ -4,9 +4,9 @@
 //! a slow disk, and would cap the rate at that much for each round trip to a distant one. So entries are timed, as in congestion
 //! control for background traffic. The window shrinks when one takes much longer than the log does at its best, and otherwise grows.
 //!
-//! Writers are held to a window of that size too while the container is [behind](super::overload). A host that is offered more
-//! than it can carry would otherwise spend itself on taking events in, and its stages would get none of them out. No rate is
-//! set, so if writers are not what delays the log, they lose nothing.
+//! Writers are held to a window of that size too while the container is [behind](super::overload) for lack of processor time. It
+//! would otherwise spend all that on taking events in, and its stages would get none of them out. Slow disks do not hold writers
+//! to it, since the window is then at its narrowest just when they need the most.
 //!
 //! Logs that share a disk all aim for the same time, so what they add to a writer's wait does not grow with their number.
 //! That holds because no one takes the others' bytes for distance until its own window can shrink no further.
@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use anabranch_model::Lsn;
 
 use super::admission::Class;
-use crate::tuning::{BULK_DELAY, WINDOW_RANGE, WINDOW_STEPS, YIELDED_WINDOW_SHARE};
+use crate::tuning::{BULK_DELAY, WINDOW_RANGE, WINDOW_STEPS};
 
 pub(crate) struct Window {
     narrowest_bytes: u64,
@@ -31,10 +31,8 @@ pub(crate) struct Window {
     /// What writers have in each entry that is not durable yet, and the sum of that.
     writers: VecDeque<(Lsn, u64)>,
     writers_bytes: u64,
-    /// The container is behind.
+    /// The container is behind, and its host is short of processor time.
     pub binds_writers: bool,
-    /// They are [outrunning their stage](super::stage_lag) too.
-    pub writers_yield: bool,
 }
 
 struct Timed {
@@ -58,7 +56,6 @@ impl Window {
             writers: VecDeque::new(),
             writers_bytes: 0,
             binds_writers: false,
-            writers_yield: false,
         }
     }
 
@@ -70,9 +67,6 @@ impl Window {
     pub fn has_room(&self, class: Class, flying_bytes: u64) -> bool {
         match class {
             Class::Bulk => flying_bytes.saturating_sub(self.writers_bytes) < self.bytes,
-            Class::Writers if self.writers_yield => {
-                self.writers_bytes < self.bytes.div_ceil(YIELDED_WINDOW_SHARE)
-            }
             Class::Writers if self.binds_writers => self.writers_bytes < self.bytes,
             Class::Writers => flying_bytes < self.bytes + self.widest_bytes,
         }

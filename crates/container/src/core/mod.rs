@@ -129,7 +129,7 @@ impl Core {
             throttle: Throttle::new(env.now()),
             window: Window::new(settings.bulk_window_bytes),
             overload: OverloadDetector::new(env.now()),
-            stage_lag: StageLag::default(),
+            stage_lag: StageLag::new(env.now()),
             starvation: Starvation::new(env.now(), env.cpu_time()),
             transaction_rates: TransactionRates::new(env.now()),
             largest_event_bytes: None,
@@ -324,8 +324,7 @@ impl Core {
         };
         match lane {
             Ok(lane)
-                if let Some(class) = lane.class()
-                    && self.admission.next(class).is_none()
+                if let Some(class) = self.admission.free_class(lane)
                     && self.capacity().has_room_for(class, &pending) =>
             {
                 let held_bytes = self.bypass.held_bytes();
@@ -391,6 +390,9 @@ impl Core {
                     && let Ok((stream, _)) = self.state().destination(&append)
                 {
                     self.stage_lag.on_written(stream, stored_bytes);
+                    if self.stage_lag.is_outrun(stream) {
+                        self.admission.pause_writers(stream);
+                    }
                 }
             } else {
                 self.record_bulk_stored(&append);
@@ -514,8 +516,10 @@ impl Core {
         if self.overload.update(now, durable, self.env.awake_for()) {
             self.env.count("container_fell_behind");
         }
-        self.window.binds_writers = self.overload.is_behind();
-        self.window.writers_yield = self.stage_lag.update(now, &self.overload);
+        self.window.binds_writers =
+            self.overload.is_behind() && (self.overload.is_busy() || self.starvation.is_starved());
+        self.stage_lag.update(now, self.overload.is_behind());
+        self.admission.resume_writers_unless(|stream| self.stage_lag.is_outrun(stream));
         self.starvation.on_step(now, || self.env.cpu_time());
         self.transaction_rates.update(now);
     }
