@@ -29,20 +29,22 @@ The price is that a stage which is slow by itself, on a host that stays behind f
 
 ## Results
 
-The capacity is about 33,000 events a second. No container moved in any run, and each was normal 10 s after its backlog.
+The capacity is about 33,000 events a second. No container moved in any run, and each run of full length was normal 10 s after its backlog.
 
 | build | offered | delivered a second while writers pressed | p90 over p10 |
 | --- | --- | --- | --- |
-| before, a release build | 160,000 | about 27,000 | 5 to 13 |
+| before, a release build | 160,000 | 26,700 | 6.6 |
 | congestion windows, and a real hold under the old thresholds | 100,000 | 31,500 | 2.6 |
 | the new thresholds | 132,000 | 29,600; 30,300; 34,000 | 3.2; 3.4; 4.1 |
 | all the rules | 132,000 | 33,000 | 3.5 |
+| the same | 330,000 | 31,800 | 3.0 |
 
-All but the first are development builds, which are slower. In the second and third an event could overtake others by a quarter of its append's age, and in the last by a sixteenth. The limit of 100 ms came later.
-The first row is read from its timeline. **The spread still misses its target.**
+All but the first are development builds, which are slower. In the second and third an event could overtake others by a quarter of its append's age, and in the last two by a sixteenth. The limit of 100 ms has run only in tests.
+The old figure, from 0.2.0 on a busy machine, was that at worst 60% of the best rate was delivered. **The spread still misses its target.** Runs of one build differ by 15%, so these do not show what each rule gains alone.
 
 ## Wrong guesses
 
+- **A simulated test of slow syncs** had 200 writers send 20 KB each at once, every second, to disks that took 100 ms. The longest write took 0.81 s with the fourth rule and 0.83 s without, so something else bounds it. It was not kept.
 - **An event could ride with one that had waited a third longer.** That looks like a spread of a third. But the front of the queue moves at the capacity, so at four times that, riding 4 s ahead saved 15 s. One client's writes to one key in one second waited from 11 to 27 s.
 - **Holding only writers that have a queue already** would never harm a prompt write. It was not built: at twice the capacity the cooler containers have no queue, and would take the rest's share.
 
