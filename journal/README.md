@@ -197,3 +197,4 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [stuck-stages](stuck-stages.md): finding a hung worker without breaking a slow one, and skipping exactly one event.
 - [loading-state](loading-state.md): starting a stage from a table or another group, and restoring state in linear time.
 - [busy-leader](busy-leader.md): why standbys deposed a leader that was only busy, and what it sent to 150 hosts.
+- [zone-at-the-peak](zone-at-the-peak.md): tracing late writes after a lost zone to a disk that slows in spells, and a trial of bypassing the log for short transactions.

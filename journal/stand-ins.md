@@ -70,7 +70,7 @@ These are single runs of the whole workloads at 76f32927, when hosts had shards.
 | `fast-failover.toml` | 0.59, 0.35, 0.56 | 87 | A commit took 0.34 s, where 0.3 is allowed |
 | `paused-owner.toml` | 0.43, 0.55 | 35 | The p99 of writes was 98 ms. Most late ones came at 66 and 67 s, just after the second host was thawed |
 
-None broke a promise. In the first, writes were late for many seconds while a zone was out and after it was back, though no thread of a server used over 0.6 of a core in the two samples. **That was not traced, and is the next thing to look at.**
+None broke a promise. In the first, writes were late for many seconds while a zone was out and after it was back, though no thread of a server used over 0.6 of a core in the two samples. That was later [traced to the disk](zone-at-the-peak.md).
 
 ## Wrong guesses
 
