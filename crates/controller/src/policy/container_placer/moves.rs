@@ -182,6 +182,9 @@ impl ContainerPlacer {
                 may_begin.then(|| Plan::HandOver(seat.preferred_host.clone()))
             }
             _ if self.suspects.contains(&Component::Host(seat.host.clone())) => other().map(Plan::Prepare),
+            Some(Phase::Serving) if seat.host != seat.preferred_host && may_leave => {
+                self.host_with_room(container, seat, placement, loads, now).map(Plan::HandOver)
+            }
             _ => None,
         }
     }

@@ -2,6 +2,9 @@
 //!
 //! That is its stand-in, or its home if it is away, and takes no search. The hosts are ranked only if something is wrong
 //! with that one too.
+//!
+//! A host has room for half as many containers again as its own. It gets more only while no other that works has room,
+//! however much more prompt it is just then. In a noisy cluster, the one host that nobody doubts would otherwise get them all.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +18,7 @@ use super::{ContainerPlacer, Link};
 use crate::policy::SegmentPlacer;
 use crate::state::{ContainerAssignment, Placement, SeatChange};
 
-/// What each host will have once the moves that are under way have ended. It is worked out only if a container must move.
+/// What each host will have once the moves that are under way have ended. It is worked out only if a container must move, or is away.
 pub(super) struct Loads<'a> {
     placement: &'a Placement,
     spread: &'a SegmentPlacer,
@@ -78,6 +81,7 @@ impl ContainerPlacer {
             Some(host) if self.is_about_to_report(host, now) && is_fit(placement, host) => None,
             Some(host)
                 if self.is_beyond_doubt(host, container, placement)
+                    && self.excess(host, container, loads) == 0
                     && (Some(host) == seat.successor.as_ref()
                         || self.burden(host, seat, loads) == Default::default()) =>
             {
@@ -85,6 +89,38 @@ impl ContainerPlacer {
             }
             _ => self.best_ranked(container, seat, placement, loads, now, will_do),
         }
+    }
+
+    /// A host that is well and has room, for a container whose present host has none. Going home has its own pace.
+    pub(super) fn host_with_room(
+        &self,
+        container: ContainerId,
+        seat: &ContainerAssignment,
+        placement: &Placement,
+        loads: &Loads,
+        now: Instant,
+    ) -> Option<NodeName> {
+        if self.excess(&seat.host, container, loads) == 0 {
+            return None;
+        }
+        self.replacement(container, seat, placement, loads, now, |host| {
+            *host != seat.preferred_host
+                && self.has_settled(host, now)
+                && self.is_beyond_doubt(host, container, placement)
+                && !self.is_overloaded(host)
+                && self.log_servers_lost_by(host) == 0
+                && self.excess(host, container, loads) == 0
+        })
+    }
+
+    fn log_servers_lost_by(&self, host: &NodeName) -> usize {
+        self.lost_log_servers.get(&Component::Host(host.clone())).map_or(0, |it| *it)
+    }
+
+    /// How many containers a host would have beyond its room, with this one.
+    fn excess(&self, host: &NodeName, container: ContainerId, loads: &Loads) -> usize {
+        let own = self.record_of(host).map_or(1, |it| it.containers.max(1)) as usize;
+        (loads.at(host).filter(|it| *it != container).count() + 1).saturating_sub(own + own.div_ceil(2))
     }
 
     /// A new leader hears the hosts in no particular order, and the first must not be given what was planned for the others.
@@ -108,7 +144,6 @@ impl ContainerPlacer {
         seat: &ContainerAssignment,
         loads: &Loads,
     ) -> (usize, usize, bool, bool) {
-        let lost_log_servers = self.lost_log_servers.get(&Component::Host(host.clone())).map_or(0, |it| *it);
         let domain = |seat: &ContainerAssignment| self.domains.as_ref()?.get(&seat.preferred_host);
         // Those that were planned to come with it are no reason to go elsewhere.
         let is_fellow = |other: &ContainerAssignment| {
@@ -116,7 +151,7 @@ impl ContainerPlacer {
         };
         let others = loads.at(host).map(|it| &loads.placement.seats[&it]);
         let guests = others.filter(|it| it.preferred_host != *host && !is_fellow(it)).count();
-        (lost_log_servers, guests, self.is_overloaded(host), loads.is_straggler(host))
+        (self.log_servers_lost_by(host), guests, self.is_overloaded(host), loads.is_straggler(host))
     }
 
     fn best_ranked(
@@ -151,8 +186,11 @@ impl ContainerPlacer {
                 has_failed(placement, host),
                 self.is_recent(missed(host), now),
                 placement.verdict_on(host).is_some(),
-                (self.lacks_storage(host), self.doubted.contains(&Component::Host((*host).clone()))),
-                placement.draining.contains(*host),
+                (self.lacks_storage(host), placement.draining.contains(*host)),
+                (
+                    self.excess(host, container, loads),
+                    self.doubted.contains(&Component::Host((*host).clone())),
+                ),
                 missed(host),
                 Some(*host) != seat.successor.as_ref(),
                 (lost_log_servers, **host != seat.preferred_host),

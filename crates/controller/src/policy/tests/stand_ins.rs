@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_model::{BootId, ContainerId, NodeName};
 use anabranch_registry::records::HostRecord;
+use anabranch_wire::calls::health::Component;
 use anabranch_wire::calls::orders::{ContainerReport, Phase};
 use anabranch_world::World;
 
@@ -116,6 +117,48 @@ fn any_two_hosts_give_no_survivor_more_than_one_container() {
             );
         }
     }
+}
+
+#[test]
+fn a_stand_in_that_has_room_but_a_guest_from_another_zone_gets_no_second_while_others_have_none() {
+    for (first, second) in (0..18).step_by(3).flat_map(|first| (1..18).step_by(3).map(move |it| (first, it)))
+    {
+        let mut cluster = Cluster::new(18, 3, 4);
+        cluster.crash([first]);
+        let after_first = cluster.most_on_one_host();
+        let mut alone = Cluster::new(18, 3, 4);
+        alone.crash([second]);
+        cluster.crash([second]);
+        assert_eq!(
+            cluster.most_on_one_host(),
+            after_first.max(alone.most_on_one_host()),
+            "{first}, {second}"
+        );
+    }
+}
+
+#[test]
+fn the_one_host_that_nobody_doubts_gets_no_more_than_its_part_of_a_lost_zone() {
+    let mut cluster = Cluster::new(18, 3, 2);
+    cluster.placer.doubted = (2..18).map(|host| Component::Host(name(host))).collect();
+    cluster.crash((0..18).step_by(3));
+    assert_eq!((cluster.away().count(), cluster.most_on_one_host()), (12, 3));
+}
+
+#[test]
+fn a_host_that_had_to_take_too_many_passes_them_on_once_others_can_take_them() {
+    let mut cluster = Cluster::new(9, 3, 2);
+    let others = [2, 4, 5, 7, 8].map(name);
+    others.iter().for_each(|host| cluster.placer.note_break(host, cluster.now));
+    cluster.crash((0..9).step_by(3));
+    assert_eq!(cluster.most_on_one_host(), 8);
+    let mut moves = 0;
+    for _ in 0..100 {
+        cluster.now += Duration::from_millis(100);
+        (0..9).filter(|host| host % 3 != 0).for_each(|host| cluster.report(host));
+        moves += cluster.place().concat().iter().filter(|it| matches!(it.1, SeatChange::Move { .. })).count();
+    }
+    assert_eq!((moves, cluster.most_on_one_host()), (5, 3));
 }
 
 #[test]

@@ -43,6 +43,14 @@ pub struct Crowd {
 impl Crowd {
     /// Returns once the hosts have carried `events_per_s` for some seconds, on limited machines.
     pub async fn gather(trial: &Trial, segments: u32, events_per_s: u32) -> Self {
+        let crowd = Self::without_limits(trial, segments, events_per_s).await;
+        trial.limit_machines(PACKETS_PER_S);
+        trial.world.sleep(4 * SECOND).await;
+        assert_eq!(trial.dropped_packets(), 0, "the usual load is too much already");
+        crowd
+    }
+
+    pub async fn without_limits(trial: &Trial, segments: u32, events_per_s: u32) -> Self {
         trial.rig.client.create_stream("crowd", segments, Default::default()).await.unwrap();
         let (env, hosts) = (trial.world.node("crowd").env(), trial.rig.deployment.host_addresses());
         let mut writers = Vec::new();
@@ -53,9 +61,6 @@ impl Crowd {
         let events_per_s = Arc::new(AtomicU32::new(events_per_s));
         let _task = env.spawn(offer(env.clone(), writers, events_per_s.clone()));
         trial.world.sleep(3 * SECOND).await;
-        trial.limit_machines(PACKETS_PER_S);
-        trial.world.sleep(4 * SECOND).await;
-        assert_eq!(trial.dropped_packets(), 0, "the usual load is too much already");
         Self { events_per_s, _task }
     }
 

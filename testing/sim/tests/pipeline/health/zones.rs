@@ -8,6 +8,7 @@ use anabranch_sim::Shape;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::{Impairment, Node, World};
 
+use super::crowd::Crowd;
 use super::trial::{Trial, at_seeds_with, at_these_seeds, ms};
 use super::waits::Kind;
 use crate::rig::{Rig, SECOND};
@@ -165,5 +166,35 @@ fn among_thirty_machines_those_of_the_controllers_get_no_segments_and_no_copies_
             assert_eq!(held, if is_reserved(log.owner.as_str()) { 0 } else { 2 }, "{log:?}");
             assert!(held == 0 || !log.servers.iter().any(|it| is_reserved(it.as_str())), "{log:?}");
         }
+    });
+}
+
+/// It has one more container than it has ever had, but so have others, which are prompt.
+#[test]
+#[should_panic(expected = "it kept its containers")] // Known bug 2121
+fn a_survivor_that_is_starved_of_processor_time_loses_its_containers() {
+    let mut tuning = in_three_zones(12);
+    tuning.host.containers = 2;
+    at_seeds_with(tuning, 2, async |trial| {
+        let (world, cluster) = (&trial.world, &trial.rig.deployment.cluster);
+        let _crowd = Crowd::without_limits(trial, 24, 6000).await;
+        let zone = leaders_zone(trial).await;
+        let is_ordinary = |it: &&Node| cluster.shape.zone_of(it.name()) != Some(zone);
+        let starved = trial.all("host").iter().rfind(is_ordinary).unwrap().clone();
+        cluster.processes_in(zone).iter().for_each(|process| process.node.pause());
+        world.sleep(SECOND).await;
+        let began = world.elapsed();
+        let watch = async {
+            while trial.status().await.logs.iter().any(|it| it.owner.as_str() == starved.name()) {
+                world.sleep(ms(100)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = watch => {}
+            () = trial.stutter(std::slice::from_ref(&starved), ms(110), ms(150), 20 * SECOND) => {}
+        }
+        let took = world.elapsed() - began;
+        trial.require(took < 3 * SECOND, || format!("it kept its containers for {took:.1?}"));
     });
 }
