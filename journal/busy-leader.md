@@ -8,7 +8,7 @@ One run of 90 hosts and 2,100 workers on a crowded 32-core machine did the same 
 
 ## Why a live leader was deposed
 
-Witnesses found no fault in any of the three, and that was the clue. These causes come from reading the code, and the simulator reproduces the second and third.
+Witnesses found no fault in any of the three, and that was the clue. These causes come from reading the code. The simulator has tests for the second and third.
 
 1. The controller ran as the runtime's main future, which has a turn after every 61 tasks. A busy leader's turn takes 10 to 30 ms. So with 3,000 tasks ready, each connection waited for 50 turns. The simulator runs it as a plain task, and so never showed this.
 2. A witness's probes are served ahead of those tasks. It found the leader prompt, so the leader did not think itself overloaded and sent no beacon. The standby's connection was not served ahead, and fell silent.
@@ -45,3 +45,7 @@ Most is work for each shadow and each order, in checking, queueing, copying, enc
 
 With nine hosts at Fenwick's load for each, a watch on etcd counted two writes a second for each host. Of 287 in 15 s, 132 were log servers' marks, 91 logs' records and 44 manifests of objects.
 So truncations are a third. Delaying those that move a checkpoint would lengthen every takeover's replay, and they were left alone.
+
+## What was not measured
+
+No run of real processes has compared the builds, so no change has a measured gain, and the first cause is unconfirmed. The new tests have not been seen to fail without their rules. Bugs [2300](bugs/2300-new-standby-and-a-swamped-leader.md) and [2301](bugs/2301-late-move-without-the-registry.md) are open.
