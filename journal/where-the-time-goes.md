@@ -56,3 +56,8 @@ This is what the median machine did at the peak, before the fault, in cores. "Se
 - **The tail from 124 to 142 s** is the two load parts on the director's machine, which had two of its four cores stolen.
 
 With 930 cores busy at once, these machines' own round trip has a p99 of five times the workload's limit for a write. No store can pass on such a set, but ours need not collapse on it.
+
+## The next questions
+
+Transactions now use [subsets of the hosts](subsets.md), [a busy leader](busy-leader.md) stays in place, [late writes](late-writes.md) cost less, and no survivor gets over half as much again. Only the simulator and one machine have shown any of that. Do the same two runs still stall and collapse, and what binds now?
+And can 20 hosts of eight cores carry the evening, which needs 80 today? One machine cannot say, since its network is free.
