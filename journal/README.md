@@ -44,6 +44,8 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [one-rule-for-waiting](one-rule-for-waiting.md): ending the limit on writers that throttled itself, and the detours round a host that is only busy.
 - [overload-measured](overload-measured.md): why that rule missed its targets on real processes, congestion windows for writers, and what still misses.
 - [one-round-commits](one-round-commits.md): why a worker stops its input just before a long tick, and why objects stay on their host's machine.
+- [compression](compression.md): objects in zstd blocks, and how a cold read still takes one round trip.
+- [many-streams](many-streams.md): what went through every stream, object or reader, and what still does.
 - [long-term-storage](long-term-storage.md): making a put durable, and cheap.
 - [object-identity](object-identity.md): why a copy of a cluster cannot destroy the original's objects, even if nothing detects it.
 - [storage-requests](storage-requests.md): tiering, reading and deleting quickly when storage is far away, in few requests.
