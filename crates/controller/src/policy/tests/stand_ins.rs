@@ -123,17 +123,14 @@ fn any_two_hosts_give_no_survivor_more_than_one_container() {
 fn a_stand_in_that_has_room_but_a_guest_from_another_zone_gets_no_second_while_others_have_none() {
     for (first, second) in (0..18).step_by(3).flat_map(|first| (1..18).step_by(3).map(move |it| (first, it)))
     {
-        let mut cluster = Cluster::new(18, 3, 4);
+        let mut cluster = Cluster::new(18, 3, 3);
         cluster.crash([first]);
-        let after_first = cluster.most_on_one_host();
-        let mut alone = Cluster::new(18, 3, 4);
-        alone.crash([second]);
         cluster.crash([second]);
-        assert_eq!(
-            cluster.most_on_one_host(),
-            after_first.max(alone.most_on_one_host()),
-            "{first}, {second}"
-        );
+        let mut homes = BTreeMap::new();
+        for seat in cluster.away() {
+            let home = *homes.entry(&seat.host).or_insert(&seat.preferred_host);
+            assert_eq!(*home, seat.preferred_host, "{} has guests from both", seat.host);
+        }
     }
 }
 
