@@ -196,6 +196,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [stand-ins](stand-ins.md): failover that is decided in advance, and told to clients in a few bytes.
 - [testing-losses](testing-losses.md): an independent attempt to break keepers, locks, scrubbing and rights, and a run of the older reproductions.
 - [testing-hosts](testing-hosts.md): an independent attempt to break shards, stand-ins and objects written in place, on real processes.
+- [testing-stages-and-storage](testing-stages-and-storage.md): an independent attempt to break skips, the watchdog, loads of state, idle streams and the writers' window.
 - [stuck-stages](stuck-stages.md): finding a hung worker without breaking a slow one, and skipping exactly one event.
 - [loading-state](loading-state.md): starting a stage from a table or another group, and restoring state in linear time.
 - [busy-leader](busy-leader.md): why standbys deposed a leader that was only busy, and what it sent to 150 hosts.
