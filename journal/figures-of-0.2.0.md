@@ -13,7 +13,7 @@ make build-guided tools
 target/release/anabranch-bench run workloads/pipeline.toml --tls --registry etcd
 ```
 
-[benchmark.md](../testing/bench/README.md) explains the report, and [workloads.md](../workloads/README.md) the workloads.
+[benchmark.md](../testing/bench/README.md) explains the report, and [workloads.md](../testing/bench/workloads.md) the workloads.
 
 ## The targets
 

@@ -18,7 +18,7 @@ The aim was 45,000 words, with nothing lost that still holds. **That is missed:*
 | elsewhere | from |
 | --- | --- |
 | [testing/README.md](../testing/README.md) | the tests that guarantees and kafka listed |
-| [testing/bench/README.md](../testing/bench/README.md), [workloads/README.md](../workloads/README.md) | benchmark and comparisons; workloads |
+| [testing/bench/README.md](../testing/bench/README.md), [testing/bench/workloads.md](../testing/bench/workloads.md) | benchmark and comparisons; workloads |
 | [figures-of-0.2.0](figures-of-0.2.0.md), [past-scale](past-scale.md), [reports/](reports) | past runs, with their reports and plots |
 | [finer-rules](finer-rules.md) | thresholds and special cases that the manual no longer gives |
 

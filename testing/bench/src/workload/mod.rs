@@ -1,4 +1,4 @@
-//! A workload: one run's load, faults and limits. `workloads/README.md` defines the format.
+//! A workload: one run's load, faults and limits. `testing/bench/workloads.md` defines the format.
 //!
 //! Holding a [`Workload`] proves that every value in it can be honoured.
 

@@ -45,7 +45,7 @@ fn steps(history: &[Vec<KeyRange>]) -> Vec<(usize, usize)> {
     changed.map(|second| (second, history[second].len())).collect()
 }
 
-/// The bounds that `workloads/README.md` sets, on what a second's sample leads to two seconds later.
+/// The bounds that `testing/bench/workloads.md` sets, on what a second's sample leads to two seconds later.
 #[track_caller]
 fn assert_follows(goal: Autoscale, history: &[Vec<KeyRange>], load: impl Fn(usize) -> f64) {
     let want =
