@@ -3,7 +3,7 @@
 [One rule for waiting](one-rule-for-waiting.md) was built in the simulator, and its targets had not been measured on real processes. Offered 2, 4 and 10 times its capacity, the pipeline should deliver 90% of its best rate.
 Among one second's writes the p90 should be under twice the p10.
 
-Every figure here is one run on a machine whose 32 cores had a load average of 120 to 160. The runs had priority on their cores, TLS, etcd, and their files in memory.
+Every figure here is one run on a machine whose 32 cores had a load average of 50 to 170. The runs had priority on their cores, TLS, etcd, and their files in memory.
 
 ## What was wrong
 
@@ -36,11 +36,12 @@ The capacity is about 33,000 events a second. No container moved in any run, and
 | before, a release build | 160,000 | 26,700 | 6.6 |
 | congestion windows, and a real hold under the old thresholds | 100,000 | 31,500 | 2.6 |
 | the new thresholds | 132,000 | 29,600; 30,300; 34,000 | 3.2; 3.4; 4.1 |
-| all the rules | 132,000 | 33,000 | 3.5 |
+| all four rules | 132,000 | 33,000 | 3.5 |
 | the same | 330,000 | 31,800 | 3.0 |
+| 9f48b3b0, beside a full run of the tests | 66,000; 132,000; 330,000 | 28,900; 34,200; 27,000 | 3.9; 2.9; 3.0 |
 
-All but the first are development builds, which are slower. In the second and third an event could overtake others by a quarter of its append's age, and in the last two by a sixteenth. The limit of 100 ms has run only in tests.
-The old figure, from 0.2.0 on a busy machine, was that at worst 60% of the best rate was delivered. **The spread still misses its target.** Runs of one build differ by 15%, so these do not show what each rule gains alone.
+All but the first are development builds, which are slower. In the second and third an event could overtake others by a quarter of its append's age, and in the next two by a sixteenth. Only the last has the limit of 100 ms.
+The old figure, from 0.2.0 on a busy machine, was that at worst 60% of the best rate was delivered. **Both targets are still missed:** the last row has 84%, 100% and 79% of its best. Runs of one build differ by 15%, so these do not show what each rule gains alone.
 
 ## Wrong guesses
 
