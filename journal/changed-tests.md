@@ -1,6 +1,7 @@
 # Changes to older tests
 
 An independent review checked these changes since 52adcb5, which no bug's file covers. It only read them, unless it gives figures.
+The changes since 441d3de7 have [a review of their own](changed-tests/review-of-compression-stages-and-crowds.md).
 
 ## The waits after a throttle
 
