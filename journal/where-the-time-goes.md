@@ -61,3 +61,43 @@ With 930 cores busy at once, these machines' own round trip has a p99 of five ti
 
 Transactions now use [subsets of the hosts](subsets.md), [a busy leader](busy-leader.md) stays in place, [late writes](late-writes.md) cost less, and no survivor gets over half as much again. Only the simulator and one machine have shown any of that. Do the same two runs still stall and collapse, and what binds now?
 And can 20 hosts of eight cores carry the evening, which needs 80 today? One machine cannot say, since its network is free.
+
+## The table again, at 9f48b3b0
+
+Each column is one run, by the same method and on new machines, so a difference may partly be the machines'. Both verified every event, and both **failed** again.
+
+| | the limit | a fifth: 30 hosts | the whole: 150 hosts |
+| --- | --- | --- | --- |
+| **the run, to the last event's delivery** | 100 s | 103.1 s | 166.9 s |
+| writes acknowledged, by half, 90% and all of the load parts | 70 s | all within 0.1 s of each other | 107.1, 112.8, 142.6 |
+| stage 1 has read its last event | 70 s | 71.0, 71.0, 71.0 | 138.8, 139.7, 142.8 |
+| stage 2 | 80 s | 84.8, 85.5, 86.6 | 148.0, 148.5, 149.2 |
+| stage 3 | 90 s | 93.8, 94.6, 95.0 | 156.1, 157.3, 158.1 |
+| the final reader | 100 s | 102.3, 102.7, 103.1 | 164.8, 166.3, 166.9 |
+| **a bare round trip** at the peak, before the fault: median, p99 | | 2.0, 26 to 50 ms | 9 to 11, 260 ms |
+| cores stolen from a host's machine: median, p90 | | 0.10, 0.77 | 0.73, 1.92 |
+| **a write:** median, p99 | 5 ms, or 20 | 13, 92 ms | 792 ms, 46 s |
+| writes over 50 ms before the fault: the median client machine, the worst | | 0.3%, 40% | 25%, 99% |
+| **a commit** before the fault: median, p99 | the same | 13, 93 ms | 311 ms, 5.4 s |
+| a commit while the zone is out | | 15, 74 ms | 8.6, 47 s |
+| the longest write | | 2.5 s | 99 s |
+| a host's machine: computing, sending, idle | | 0.37, 0.45, 2.6 | 0.57, 0.61, 1.6 |
+| a client machine: the same | | 0.36, 0.40, 1.9 | 1.21, 0.73, 1.2, and 1.87, 0.72, 0.6 once writes are late |
+| the leader's thread: running, waiting for a core, MB sent each second | | 0.20, 0.02, 1.6 | **0.67, 0.25**, 15 |
+| changes of leader, where the fault needs one | | 1 | 2, and it was 4 |
+| CPU seconds of servers, and of clients | | 1,014 and 940, from 1,160 and 1,282 | 13,457 and 14,381 |
+
+**At a fifth,** a lost zone now costs two seconds and the next is normal, and the run is within 3% of its limit. A write takes 2.6 times its limit. The p99 is that of the few client machines that lose one or two of their three cores. The longest write still misses the workload's 2 s.
+
+**The whole still collapses.** These stand in the way, in this order:
+
+1. **The machines.** Before any fault, a bare round trip's p99 is 260 ms, and a tenth of the hosts have lost half their cores. The store must not collapse on them, but a pass cannot be shown there.
+2. **The leader's thread is full before the fault.** Its bytes have halved, but its [work for each shadow](busy-leader.md) has not. Subsets narrow a transaction's hosts but not its shadows, of which it still has up to 556, and a host still had 6,500 sockets. One length for each container, in place of a record for each shadow, is now justified by measurement.
+3. **A lost zone gives the controllers' machines containers,** five in this run, though they are otherwise spared. The new leader's machine then had 3.1 of 4 cores busy, its thread waited for a core half the time, and etcd's threads 2.3 seconds in each. Half of the 100 takeovers were done after 4.5 s, and nearly all after 11.
+4. **Late writes still fill the client machines,** and each still dials about 100 connections a second.
+
+## The evening on 20 hosts
+
+One run of `fenwick-wide.toml` with 20 hosts of eight cores and 80 client machines of two **fell behind from about 250,000 events a second,** with one host crashed. It was stopped at about 130 s, with over 3.5 million writes waiting, and was not judged.
+A host's machine then moved about 100 MB and 23,000 packets a second each way, and had four cores idle. The host's busiest thread ran half the time. The tunnel, which is one thread, ran 0.6 of the time on the median machine and 0.89 on the worst, and dropped packets.
+So the network is the likely bound, but that has not been measured without the store, and the fewest hosts that pass are not known.
