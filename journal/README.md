@@ -198,6 +198,6 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [testing-hosts](testing-hosts.md): an independent attempt to break shards, stand-ins and objects written in place, on real processes.
 - [testing-stages-and-storage](testing-stages-and-storage.md): an independent attempt to break skips, the watchdog, loads of state, idle streams and the writers' window.
 - [stuck-stages](stuck-stages.md): finding a hung worker without breaking a slow one, and skipping exactly one event.
-- [loading-state](loading-state.md): starting a stage from a table or another group, and restoring state in linear time.
+- [loading-state](loading-state.md): starting a stage from a table or another group, and restoring state that does not fit in memory.
 - [busy-leader](busy-leader.md): why standbys deposed a leader that was only busy, and what it sent to 150 hosts.
 - [zone-at-the-peak](zone-at-the-peak.md): tracing late writes after a lost zone to a disk that slows in spells, and a trial of bypassing the log for short transactions.

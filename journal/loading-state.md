@@ -33,7 +33,21 @@ A changelog is in the order of writing, which is random by key. Each sweep of sp
 
 The schedule of timers had the same fault, and goes through the same sort.
 
-`make bench-large-state` measures both.
+## Measurements
+
+`make bench-large-state`, with one worker, the default memory, and values of 200 bytes that do not compress. It had 20 cores of a busy machine, at high priority, and its files were in memory. Every run is listed.
+
+| keys | a load from a stream | a load from a group | a restore | for each key |
+| --- | --- | --- | --- | --- |
+| a million | 1.09, 1.03, 1.34, 1.34 s | 1.18, 1.32, 1.41, 1.29 s | 3.3, 3.5, 4.1, 4.2 s | 3.3 to 4.2 µs |
+| five million, under the profiler | 6.7 s | 6.8 s | 33 s | 6.6 µs |
+| ten million | 11.9, 13.5 s | 10.7, 13.7 s | 96 s | 9.6 µs |
+
+Two more runs at ten million were stopped before their restores ended. The worker's memory peaked at 240 and 275 MB. The restore was not timed without the sort, so its gain alone is not known.
+
+Loads are proportional. **Restores are not yet:** ten times the state took 24 times as long. Two fifths of the smallest state never reach the disk, which explains part of that. The machine also grew much busier during the largest run.
+The profile at five million is flat: libc's allocator and copies take 30%, and redb's insertion of one key at a time most of the rest. A test holds the bytes written for each key to within a factor of two over an eightfold range.
+State that fits in memory is restored at 0.3 µs a key, so the next step is to serve reads from the merged run itself, with an index of its blocks, and leave redb to later changes.
 
 ## What is left
 

@@ -38,3 +38,10 @@ An id from outside may lie inside an event, so the client finds the event by rea
 ## When a group is behind
 
 A fixed threshold would call a stage with an hour's interval stuck. So a member states its interval when it joins, and the limit is twice that plus 30 s. A member's last commit is not in snapshots, since that would change what old records do.
+
+## A whole pipeline
+
+A fraud pipeline of five groups took 40,000 payments, with 5,000 imported balances, a table of merchants, four killed workers, an event that ended its process, and a worker that hung.
+The status named the hung worker, and its keys moved at the default timeout. One `group skip` freed the other stage. Each payment came out once, and 500 sampled balances were right.
+
+The first test of a stage that goes on writing let its mutant survive, since every write came after the tick, and so took the path that waits.

@@ -127,6 +127,22 @@ fn a_worker_that_waits_for_input_or_for_the_store_or_goes_on_writing_has_not_hun
     });
 }
 
+/// Before its tick a write waits for nothing, and so takes another path.
+#[test]
+fn a_worker_that_goes_on_writing_long_before_its_commit_has_not_hung() {
+    run(1, async |cluster| {
+        let (input, output) = streams(&cluster).await;
+        let options =
+            WorkerOptions { batch_timeout: Some(SECOND), commit_every: 1_000_000 * SECOND, ..named("ann") };
+        let mut worker = input.worker("counts", options).await.unwrap();
+        for _ in 0..10 {
+            worker.write(&output, "heart", "beat").await.unwrap();
+            cluster.world.sleep(SECOND / 2).await;
+        }
+        worker.commit().await.unwrap();
+    });
+}
+
 async fn copy(cluster: &Cluster, mut worker: Worker, output: &Stream, cost: impl Fn(u64) -> Duration) {
     loop {
         for event in worker.next_batch().await.unwrap() {
