@@ -119,7 +119,7 @@ impl Member {
                     );
                     self.hosts.env.count("member_rejoined");
                     // The call that is waiting for this reports to the first watchdog.
-                    self.activity().on_rejoin(&joined.membership);
+                    self.activity().on_rejoin((joined.membership.clone(), joined.shares.clone()));
                     std::mem::swap(&mut self.watchdog, &mut joined.watchdog);
                     // Work that is still open has one of the old attempts.
                     *self = Self { last_attempt: self.last_attempt, ..joined };
@@ -162,7 +162,7 @@ impl Member {
             Self {
                 hosts: hosts.clone(),
                 batch_timeout,
-                watchdog: Watchdog::start(hosts, &membership, batch_timeout),
+                watchdog: Watchdog::start(hosts, (membership.clone(), shares.clone()), batch_timeout),
                 membership,
                 shares,
                 confirmed_at,
@@ -208,6 +208,11 @@ impl Member {
             Ok(share) => Ok((share.version > version).then(|| share.clone())),
             Err(error) => Err(error.clone()),
         }
+    }
+
+    /// Whether the controller has said that it is no longer in its group.
+    pub fn is_dismissed(&self) -> bool {
+        self.shares.borrow().is_err()
     }
 
     /// Whether it is still in its group, as far as its own clock and the controller's last word can tell.

@@ -46,7 +46,7 @@ pub struct WorkerOptions {
     /// and rejoins if the stage goes on. Time spent waiting for input or for the store does not count.
     ///
     /// `None` is two minutes, or twice `transaction_timeout` if that is longer. It then grows for a stage that proves to
-    /// be only slow, so that no event is too slow for every worker.
+    /// be only slow, so that no event is too slow for every worker, and a group's only worker keeps its keys.
     pub batch_timeout: Option<Duration>,
     /// How often to commit a position that has moved only past other workers' events, or past sealed segments.
     /// Otherwise retention, whose rounds are 5 s apart, might overtake it. In [`CommitMode::Stage`] that waits for a tick.

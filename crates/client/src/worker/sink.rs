@@ -187,6 +187,15 @@ impl Sink {
                 stored.len()
             )));
         }
+        let unchanged = || SinkBatch {
+            events: Vec::new(),
+            positions: stored.iter().map(|it| it.as_ref().to_owned()).collect(),
+        };
+        // It may have been evicted so that one of its events is skipped.
+        if self.member.is_dismissed() {
+            self.expected = None;
+            return Ok(unchanged());
+        }
         // During a pause the group may have been made anew, with another start.
         let (start, mut rows) = (self.start.take().filter(|_| self.member.is_current()), Vec::new());
         for (&(number, keys), text) in slots.iter().zip(stored) {
@@ -194,8 +203,7 @@ impl Sink {
                 ("", Some(start)) => start.as_ref().map_err(|error| self.explain(error))?.narrow(keys)?,
                 ("", None) => {
                     (self.needs_all_rows, self.expected) = (true, None);
-                    let positions = stored.iter().map(|it| it.as_ref().to_owned()).collect();
-                    return Ok(SinkBatch { events: Vec::new(), positions });
+                    return Ok(unchanged());
                 }
                 (text, _) => self.parse(number, keys, text)?,
             });

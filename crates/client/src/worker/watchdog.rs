@@ -5,7 +5,8 @@
 //! for its whole timeout leaves its group, just as one that is paused is removed. So no promise rests on this clock.
 //!
 //! A program that comes back was only slow. If every worker were as slow at the same event, that would go round the
-//! group for ever. So for a while the default timeout is then twice as long as the program was away.
+//! group for ever. So for a while the default timeout is then twice as long as the program was away. Nor does the default
+//! make a group's only worker leave, which would lose its work and free nothing.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -13,20 +14,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anabranch_model::{Error, EventId, Result};
+use anabranch_model::{Error, EventId, KeyRange, Result};
 use anabranch_platform::Task;
-use anabranch_wire::calls::control::{LeaveGroup, Membership};
+use anabranch_wire::calls::control::{LeaveGroup, Membership, Share};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
-use crate::StoredEvent;
 use crate::transport::Hosts;
 use crate::tuning::{LONGER_TIMEOUT_LASTS, NEVER, SHORTEST_DEFAULT_BATCH_TIMEOUT, WATCHDOG_CHECKS};
+use crate::{StoredEvent, position};
 
 #[derive(Clone, Copy)]
 pub struct BatchTimeout {
     usual: Duration,
-    may_grow: bool,
+    is_default: bool,
 }
 
 impl BatchTimeout {
@@ -37,10 +39,12 @@ impl BatchTimeout {
             Duration::ZERO => {
                 Err(Error::Invalid("a worker's timeout for a batch must be more than 0".into()))
             }
-            usual => Ok(Self { usual: usual.min(NEVER), may_grow: given.is_none() }),
+            usual => Ok(Self { usual: usual.min(NEVER), is_default: given.is_none() }),
         }
     }
 }
+
+type Shares = watch::Receiver<Result<Share>>;
 
 pub struct Watchdog {
     pub activity: Arc<Activity>,
@@ -51,17 +55,17 @@ pub struct Activity {
     /// Since the last check.
     was_active: AtomicBool,
     waiting_call: AtomicWaker,
-    membership: Mutex<Membership>,
+    member: Mutex<(Membership, Shares)>,
     /// The first and last events of the latest batch.
     batch: Mutex<Option<(EventId, EventId)>>,
 }
 
 impl Watchdog {
-    pub fn start(hosts: &Arc<Hosts>, membership: &Membership, timeout: BatchTimeout) -> Self {
+    pub fn start(hosts: &Arc<Hosts>, member: (Membership, Shares), timeout: BatchTimeout) -> Self {
         let activity = Arc::new(Activity {
             was_active: AtomicBool::new(false),
             waiting_call: AtomicWaker::new(),
-            membership: Mutex::new(membership.clone()),
+            member: Mutex::new(member),
             batch: Mutex::default(),
         });
         Self { activity: activity.clone(), _task: hosts.env.spawn(watch(hosts.clone(), activity, timeout)) }
@@ -91,8 +95,14 @@ impl Activity {
         *self.batch.lock() = events.first().zip(events.last()).map(|(first, last)| (first.id(), last.id()));
     }
 
-    pub fn on_rejoin(&self, membership: &Membership) {
-        *self.membership.lock() = membership.clone();
+    pub fn on_rejoin(&self, member: (Membership, Shares)) {
+        *self.member.lock() = member;
+    }
+
+    fn is_only_worker(&self) -> bool {
+        let has_all =
+            |share: &Share| share.wanted.is_empty() && position::keys(&share.position) == [KeyRange::ALL];
+        self.member.lock().1.borrow().as_ref().is_ok_and(has_all)
     }
 
     /// Whether the program has been active since the last check.
@@ -104,25 +114,28 @@ impl Activity {
 }
 
 /// It counts checks and not time, so a pause of the whole process does not look like a hang.
-async fn watch(hosts: Arc<Hosts>, activity: Arc<Activity>, BatchTimeout { usual, may_grow }: BatchTimeout) {
+async fn watch(hosts: Arc<Hosts>, activity: Arc<Activity>, BatchTimeout { usual, is_default }: BatchTimeout) {
     let (env, period) = (&hosts.env, usual / WATCHDOG_CHECKS);
     let (mut silence, mut longer, mut longer_until) = (Duration::ZERO, usual, env.now());
-    let mut leaving = None;
+    let (mut has_hung, mut leaving) = (false, None);
     loop {
         env.sleep(period).await;
         if activity.check() {
-            if leaving.take().is_some() && may_grow {
+            if leaving.take().is_some() && is_default {
                 longer = NEVER.min(2 * (silence + period));
                 longer_until = env.now() + NEVER.min(LONGER_TIMEOUT_LASTS * longer);
             }
-            silence = Duration::ZERO;
+            (silence, has_hung) = (Duration::ZERO, false);
             continue;
         }
         silence += period;
-        if leaving.is_none() && silence >= if env.now() < longer_until { longer } else { usual } {
-            let (hosts, member) = (hosts.clone(), activity.membership.lock().clone());
-            report(&member, silence, *activity.batch.lock());
+        if !has_hung && silence >= if env.now() < longer_until { longer } else { usual } {
+            has_hung = true;
+            report(&activity.member.lock().0, silence, *activity.batch.lock());
             env.count("worker_hung");
+        }
+        if has_hung && leaving.is_none() && !(is_default && activity.is_only_worker()) {
+            let (hosts, member) = (hosts.clone(), activity.member.lock().0.clone());
             leaving = Some(env.spawn(leave(hosts, member)));
         }
     }
@@ -146,7 +159,7 @@ fn report(
         None => String::new(),
     };
     tracing::error!(
-        "{member} has neither written nor asked for a batch for {silence:.0?}, so it gives its keys to the other workers of \
+        "{member} has neither written nor asked for a batch for {silence:.0?}, so it gives its keys to any other worker of \
          group {group}.{batch} Raise batch_timeout if it is only slow, or use `anabranch group skip` if an event is to blame"
     );
 }

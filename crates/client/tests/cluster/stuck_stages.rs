@@ -246,3 +246,43 @@ fn a_hung_sink_loses_its_keys_and_the_next_passes_over_a_skipped_event() {
         assert!(numbers.len() as u64 == KEYS - 1 && !numbers.contains(&30), "{numbers:?}");
     });
 }
+
+#[test]
+fn a_sink_passes_over_an_event_that_was_skipped_after_it_had_been_read() {
+    run(1, async |cluster| {
+        let (input, operator) = (cluster.stream("in", 1).await, cluster.client("operator").await);
+        write(&input, 0..10).await;
+        let mut sink =
+            input.sink("ledger", SinkOptions { slots: 1, ..SinkOptions::default() }).await.unwrap();
+        sink.ready().await.unwrap();
+        let (mut rows, mut numbers) = (sink.advance(&[""]).unwrap().positions, Vec::new());
+        sink.ready().await.unwrap();
+        operator.skip_event("ledger", id_of(&input, 0).await).await.unwrap();
+        cluster.world.sleep(SECOND).await;
+        while numbers.last() != Some(&9) {
+            let batch = sink.advance(&rows).unwrap();
+            numbers.extend(batch.events.iter().map(number));
+            rows = batch.positions;
+            sink.ready().await.unwrap();
+        }
+        assert_eq!(numbers, Vec::from_iter(1..10));
+    });
+}
+
+#[test]
+fn a_groups_only_worker_keeps_its_keys_past_the_default_timeout_until_another_joins() {
+    run(1, async |cluster| {
+        let (input, output) = streams(&cluster).await;
+        let mut slow = Counter::join(&cluster, named("slow")).await;
+        let batch = next_events(&mut slow).await;
+        cluster.world.sleep(150 * SECOND).await;
+        slow.process(&batch).await.unwrap();
+        slow.worker.commit().await.unwrap();
+
+        write(&input, 0..KEYS).await;
+        let _hung_in = next_events(&mut slow).await;
+        cluster.world.sleep(150 * SECOND).await;
+        Counter::join(&cluster, named("well")).await.run_for(&cluster, 20).await;
+        require_counts(&output, 2).await;
+    });
+}
