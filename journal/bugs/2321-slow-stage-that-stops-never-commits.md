@@ -10,7 +10,7 @@ The worker left its group at the default timeout. The longer timeout that it had
 
 ## Fix
 
-By default a group's only worker keeps its keys until another joins. Several workers that each stop after one such batch still need a longer `batch_timeout` or `transaction_timeout`, and their logs say so.
+By default a group's only worker keeps its keys until another joins. **What is left:** several workers that each stop after one such batch still need a longer `batch_timeout` or `transaction_timeout`, and their logs say so.
 
 ## Test
 

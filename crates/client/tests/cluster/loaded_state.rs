@@ -283,3 +283,16 @@ fn a_changelog_keeps_its_tombstones_for_as_long_as_a_member_restores() {
         assert!(!has_tombstone().await);
     });
 }
+
+#[test]
+fn a_new_version_passes_over_what_the_old_one_had_yet_to_skip() {
+    run(1, async |cluster| {
+        let (input, output) = streams(&cluster).await;
+        input.worker("v1", named("old")).await.unwrap().leave().await.unwrap();
+        let poison = read(&input).await.remove(7);
+        cluster.client("operator").await.skip_event("v1", poison.id()).await.unwrap();
+        Counter::join(&cluster, from_group("new", "v1")).await.run_for(&cluster, 5).await;
+        let counted = read(&output).await;
+        assert!(counted.len() as u64 == KEYS - 1 && counted.iter().all(|event| event.key() != poison.key()));
+    });
+}

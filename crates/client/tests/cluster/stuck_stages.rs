@@ -84,7 +84,7 @@ fn each_event_counts_once_whenever_a_hung_or_evicted_worker_wakes() {
                     if is_mid_batch {
                         sick.process(&batch).await.unwrap();
                     }
-                    sick.run_for(&cluster, 6).await;
+                    sick.run().await.unwrap();
                 };
                 let evict = async {
                     if is_evicted {
@@ -92,7 +92,10 @@ fn each_event_counts_once_whenever_a_hung_or_evicted_worker_wakes() {
                         operator.evict_member("counts", "sick").await.unwrap();
                     }
                 };
-                tokio::join!(hang_and_wake, evict, well.run_for(&cluster, 10));
+                // It works on to the end of the round. If it idled, it could begin the next without keys.
+                let env = cluster.world.env();
+                tokio::join!(env.timeout(10 * SECOND, hang_and_wake), evict, well.run_for(&cluster, 10));
+                sick.worker.finish_batch();
             }
             let members = operator.group("counts").await.unwrap().members;
             assert!(members.len() == 2 && members[0].generation.0 > 8, "{members:?}");

@@ -139,12 +139,13 @@ impl State {
 
     /// For a group without members.
     pub(super) fn begin_load(&mut self, name: &GroupName, origin: StateOrigin) {
-        let (group, mut starts) = (&self.groups.groups[name], Vec::new());
+        let (group, mut starts, mut skips) = (&self.groups.groups[name], Vec::new(), None);
         let stream = self.stream_of(&origin).expect("the origin was admitted");
         if let StateOrigin::Group(other) = &origin {
             let shared =
                 self.groups.groups[other].sources().filter(|(id, _)| group.committed_in(*id).is_some());
             starts.extend(shared.map(|(id, committed)| (id, committed.clone())));
+            skips = Some(self.groups.groups[other].skips.clone());
         }
         starts.extend(stream.map(|id| (id, self.starting_spots(id, None))));
         let unloaded = [span(KeyRange::ALL)].into();
@@ -159,6 +160,10 @@ impl State {
                 true => group.committed = start,
                 false => _ = group.other_sources.insert(id, start),
             }
+        }
+        if let Some(skips) = skips {
+            group.skips = skips;
+            group.forget_passed_skips();
         }
         group.initial_state = Some(InitialState { origin, load });
     }

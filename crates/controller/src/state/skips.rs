@@ -19,7 +19,7 @@ use super::{Bounds, Record, State};
 const MAX_SKIPS: usize = 1000;
 const SKIP_BYTES: u64 = 32;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Skips(BTreeMap<EventId, (StreamId, KeyHash)>);
 
 impl Skips {
