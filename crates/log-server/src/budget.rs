@@ -128,6 +128,22 @@ impl Budget {
         if surplus > 0 && self.free_bytes(journal, SpaceClass::Data) > 0 { surplus } else { 0 }
     }
 
+    /// The same, for a keeper that cannot wait. The reserve gives files up while it would still hold every log's snapshot.
+    pub fn surplus_files_in_reserve(&self, journal: &Journal) -> usize {
+        let recycling_bytes = self.bytes_to_recycle(journal.geometry().file_bytes);
+        let kept_bytes =
+            self.snapshot_bytes.values().fold(recycling_bytes, |sum, it| sum.saturating_add(*it));
+        let left_bytes =
+            self.room_bytes(journal, self.max_files, journal.usage_after([]), SpaceClass::Reclaim);
+        if left_bytes > Some(kept_bytes) { journal.files.count().saturating_sub(self.max_files) } else { 0 }
+    }
+
+    /// Whether the journal has been cut down to leave so much, though its last files may not be deleted yet.
+    pub fn has_left(&self, journal: &Journal, keeper_bytes: u64) -> bool {
+        let files = journal.files.count().max(self.max_files) as u64;
+        files * journal.geometry().file_bytes + keeper_bytes <= self.shared.0
+    }
+
     /// Whether a write may soon have to wait for a file.
     pub fn is_short_of_files(&self, journal: &Journal) -> bool {
         self.room_bytes(journal, journal.files.count(), journal.usage_after([]), SpaceClass::Data)

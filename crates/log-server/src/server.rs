@@ -24,7 +24,7 @@ use crate::continuity::ContinuityMemory;
 use crate::disk_check::{WriteCount, require_sound_disk};
 use crate::failed_reads::FailedReads;
 use crate::folder::{Folder, Manifests, disk_failed};
-use crate::keeper::{Keeper, KeeperFiles, KeeperState, Upkeep};
+use crate::keeper::{Keeper, KeeperFiles, KeeperState, Room, Upkeep};
 use crate::mark::{MarkFile, Noted, StoredMark};
 use crate::marking::{note_marks, remember_marks, require_current_registry};
 use crate::membership::AskingOtherServers;
@@ -167,7 +167,8 @@ impl LogServer {
         let writes = env.spawn(async move { writer::write_jobs(&writing, &manifests).await });
         let (keeping, saving) = (shared.clone(), shared.clone());
         let saves = env.spawn(async move {
-            saving.keeper.save_changes(&saving.env, keeper_files, |it| saving.leave_to_keeper(it)).await
+            let take_room = |bytes, is_urgent| saving.leave_to_keeper(bytes, is_urgent);
+            saving.keeper.save_changes(&saving.env, keeper_files, take_room).await
         });
         let upkeep =
             env.spawn({
@@ -354,10 +355,16 @@ impl Shared {
         }
     }
 
-    /// Tells whether the journal has given up enough files.
-    fn leave_to_keeper(&self, bytes: u64) -> bool {
+    fn leave_to_keeper(&self, bytes: u64, is_urgent: bool) -> Room {
         let files = self.update(|state| state.store.leave_to_keeper(bytes));
-        files.is_some_and(|files| self.folder.slots().len() <= files)
+        if files.is_some_and(|files| self.folder.slots().len() <= files) {
+            Room::Left
+        } else if is_urgent && self.update(|state| state.store.leave_reserve_to_keeper(bytes)) {
+            self.env.count("keeper_awaited_room");
+            Room::BeingFreed
+        } else {
+            Room::InUse
+        }
     }
 
     fn answer_as_keeper<C: Call<Reply: Send>>(

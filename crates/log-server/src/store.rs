@@ -224,6 +224,15 @@ impl Store {
         self.budget.leave_to_keeper(self.journal.geometry(), bytes)
     }
 
+    /// Follows [`Store::leave_to_keeper`]. Tells whether the journal's files are gone, or about to go.
+    pub fn leave_reserve_to_keeper(&mut self, bytes: u64) -> bool {
+        let surplus = self.budget.surplus_files_in_reserve(&self.journal);
+        if surplus > 0 {
+            self.journal.delete_files(surplus);
+        }
+        self.budget.has_left(&self.journal, bytes)
+    }
+
     pub fn shrink_to_budget(&mut self) {
         let surplus = self.budget.surplus_files(&self.journal);
         if surplus > 0 {

@@ -132,6 +132,14 @@ impl FoundKeeperFiles {
     }
 }
 
+/// What the journal says of the room that a keeper has asked for.
+pub enum Room {
+    Left,
+    /// It is deleting free files, which waits for nothing but the disk.
+    BeingFreed,
+    InUse,
+}
+
 pub struct KeeperFiles {
     disk: Arc<dyn Disk>,
     /// Both, from the first write on.
@@ -170,19 +178,25 @@ impl KeeperFiles {
 
     /// Makes the files, and makes them longer if the contents are outgrowing them. It may be tried again if the disk is full.
     ///
-    /// `take_room` asks the journal to leave so many bytes for both files, and tells whether it has. It is asked early, since a
-    /// frame that does not fit cannot wait for that: the journal may be full until this very write lets a log be truncated.
+    /// `take_room` asks the journal to leave so many bytes for both files, and says whether that is urgent. It is asked early,
+    /// since a frame that does not fit can wait only for the journal's reserve: the rest may be full until this very write lets
+    /// a log be truncated. If the reserve is used up too, the budget is exceeded.
     pub async fn make_room(
         &mut self,
         frame: &EncodedFrame,
-        take_room: impl Fn(u64) -> bool,
+        take_room: impl Fn(u64, bool) -> Room,
     ) -> io::Result<()> {
         let needed = frame.bytes.len() as u64;
         if needed > self.bytes / 2 {
             self.wanted_bytes = self.wanted_bytes.max((2 * needed).next_power_of_two());
         }
-        let grows =
-            self.wanted_bytes > self.bytes && (take_room(2 * self.wanted_bytes) || needed > self.bytes);
+        let is_urgent = needed > self.bytes;
+        let grows = self.wanted_bytes > self.bytes
+            && match take_room(2 * self.wanted_bytes, is_urgent) {
+                Room::Left => true,
+                Room::BeingFreed => return Err(io::ErrorKind::StorageFull.into()),
+                Room::InUse => is_urgent,
+            };
         if self.files.is_empty() || grows {
             let (bytes, [a, b]) = (if grows { self.wanted_bytes } else { self.bytes }, FILE_NAMES);
             self.files = vec![self.disk.allocate(a, bytes).await?, self.disk.allocate(b, bytes).await?];

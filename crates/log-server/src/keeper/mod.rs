@@ -18,7 +18,7 @@ use tokio::sync::{Notify, watch};
 
 #[cfg(test)]
 pub use self::file::{FILE_NAMES, Frame};
-pub use self::file::{FoundKeeperFiles, KeeperFiles};
+pub use self::file::{FoundKeeperFiles, KeeperFiles, Room};
 pub use self::state::KeeperState;
 pub use self::upkeep::Upkeep;
 use crate::tuning::DISK_CHECK_TIMEOUT;
@@ -82,7 +82,7 @@ impl Keeper {
         &self,
         env: &Env,
         mut files: KeeperFiles,
-        take_room: impl Fn(u64) -> bool,
+        take_room: impl Fn(u64, bool) -> Room,
     ) -> io::Result<Infallible> {
         loop {
             while self.state.lock().changes() == *self.saved.borrow() {
