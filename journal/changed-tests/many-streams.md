@@ -6,3 +6,4 @@
 | `an_aborted_transactions_objects_go_once_the_page_that_spans_them_can_be_read_again` | It is no longer expected to fail | Stricter |
 | The mutants in `gc.rs`, and `late-put-of-a-deleted-stream-kept` | They quote the code where it now is | The same bugs. The one for the first test here now makes every round go through every stream |
 | The test in `core/tests/recording.rs` | It sees that the collector has looked by the listing that follows its first look | The count of passes over all runs is gone. No look can end without that listing |
+| `a_changelog_keeps_its_tombstones_for_as_long_as_a_member_restores` | The restore is held for 490 s longer | It was written beside the slower pace of quiet passes, and failed once both had landed. Its tombstone now reaches a base 490 s later, and is kept for ten minutes from then. So 900 s no longer outlasted that, and showed nothing about restores. The tombstone must still be gone 100 s after the restore ends |

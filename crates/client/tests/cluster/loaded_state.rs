@@ -248,7 +248,9 @@ fn a_changelog_keeps_its_tombstones_for_as_long_as_a_member_restores() {
     run(1, async |cluster| {
         let (input, operator) = (cluster.stream("in", 1).await, cluster.client("operator").await);
         let patient = |name| WorkerOptions { batch_timeout: Some(10_000 * SECOND), ..named(name) };
-        cluster.world.set_time_limit(2000 * SECOND);
+        // The state has 16 MB, so a pass that no writes have earned comes this long after the last.
+        let quiet_wait = 490 * SECOND;
+        cluster.world.set_time_limit(2000 * SECOND + 2 * quiet_wait);
         cluster.start_compactors();
         let (mut old, env) = (input.worker("counts", patient("old")).await.unwrap(), cluster.world.env());
         env.timeout(SECOND, old.step()).await;
@@ -274,7 +276,7 @@ fn a_changelog_keeps_its_tombstones_for_as_long_as_a_member_restores() {
         old.state().delete(key(own)).unwrap();
         old.commit().await.unwrap();
         let has_tombstone = async || read(&changelog).await.iter().any(|event| event.is_tombstone());
-        cluster.world.sleep(900 * SECOND).await;
+        cluster.world.sleep(900 * SECOND + quiet_wait).await;
         assert!(has_tombstone().await);
 
         assert!(!matches!(env.timeout(5 * SECOND, new.step()).await, Some(Err(_) | Ok(Step::Events(_)))));
