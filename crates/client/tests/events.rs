@@ -51,3 +51,10 @@ pub fn require_exactly(events: &[StoredEvent], numbers: Range<u64>) {
     assert_eq!(events.len(), numbers.clone().count());
     assert_eq!(by_key(&mut events.iter().map(number)), by_key(&mut numbers.into_iter()));
 }
+
+/// A payload that does not compress, so that a cap on the storage's bandwidth binds.
+pub fn noise(number: u64, bytes: usize) -> Vec<u8> {
+    let mut payload = vec![0; bytes];
+    fastrand::Rng::with_seed(number).fill(&mut payload);
+    payload
+}
