@@ -107,7 +107,7 @@ impl<'a> Copy<'a> {
                 async move |env, Node { name, machine, address, .. }, registry| {
                     let listener = env.listen(&address).await.unwrap();
                     let settings = anabranch_log_server::Settings {
-                        moved_from: Some(name.to_string()),
+                        moved_from: Some(name.to_string()).filter(|host| host != address.host()),
                         ..anabranch_log_server::Settings::new(name, machine, address, budget_bytes)
                     };
                     panic!(
