@@ -46,3 +46,4 @@ So at this size [taking etcd off the takeover's path](etcd-election.md#why-takeo
 ## Wrong guesses
 
 - That the benchmark had hung because the store had. By then the store was well, but the benchmark waited for a moment at which every host served a container, and on noisy machines one of 150 was always sick.
+  It now waits only until each has served at some time. So a cluster that never settles reaches time 0 too, and is judged by the run.

@@ -6,3 +6,5 @@ This bug is **open**. It costs time, and loses nothing.
 The leader decides on the move 2.60 s after its verdict on the log server, with and without those changes. The verdict came at 0.396 s in place of 0.355, which looks like a shift in the phase of the probes.
 
 The other two seeds take 1.6 to 2.1 s from the verdict to the move. The fix is to find what the leader waits for in the further half second.
+
+The test passes again at 9f48b3b0, unchanged and with no fix for this, so other changes have shifted its draws.
