@@ -57,6 +57,20 @@ The first dense run lost 0.9 cores to other tenants and the second none, but the
 
 **The pipeline's score has not moved.** We had expected a tenth. Its hosts have one thread, so nothing waited for the lock, and what was taken off the terminals' path is about 4% of a host.
 
+## With the clients' changes too
+
+These ran 4f8842eb on the quiet machine, which lost under 0.3 of a core to other tenants. Every run that ended verified all its events.
+
+| workload | outcome | ack p50; p99, ms | commit p99, ms | cores: servers; clients |
+| --- | --- | --- | --- | --- |
+| dense at 0.5, on untouched memory | **fails**, but no longer collapses | 28; 1,118 | 11,436 | 14.1; 10.9 |
+| dense at 0.5 | passes | 6.8; 18.2 | 32 | 10.2; 10.0 |
+| dense at 0.75 | keeps up, but **misses** 25 ms, and 32 s from end to end | 17; 45 | 108 | 12.5; 12.8 |
+| dense at 1 | **falls behind**, and was stopped at 30 s | | | 7.8; 22.4 |
+| `pipeline` at 4, for 18 s with commits every 3 s | passes, with a score of 20,836 | 6.1; 14.1 | 43 | 7.4; 6.8 |
+
+At 0.75, an average of four host threads and six client threads were waiting for a core. At 1 the busiest client thread was full, and no host thread was over 0.65.
+
 ## One host's ceiling
 
 `scripts/bench-ceiling` ran 82142a3e on the busy machine, with commits every 3 s. Each row is one run.
@@ -100,7 +114,7 @@ The work that the pipeline needs is 14 µs of server CPU for each event, which i
 No function of ours has over 1.3%. Without any of our own logic the score would be about 33,000, since half of a host and most of a log server is the kernel and the bytes. On loopback a sender also pays for its receiver's side of the kernel.
 Going further needs fewer bytes or fewer packets: objects that are not assembled by copying, or several events in a datagram.
 
-More load does not help. At load factor 4 the servers took 53 and 57 µs an event, on a machine that was then half full, so threads probably shared physical cores.
+More load does not help. At load factor 4 the servers took 46 to 57 µs an event, on a machine that was then half full, so threads probably shared physical cores.
 
 **An idle cluster** of three hosts with waiting workers takes 0.23 of a core: hosts 0.09, etcd 0.07, controllers 0.04 and log servers 0.02. That is about a sixth of a pipeline's whole run. Its profile has no hot function, only 3,300 wake-ups a second, of which 2,000 are etcd's.
 
