@@ -59,3 +59,48 @@ Every key was whole and in order, every transaction was whole or absent, and no 
 - Rust, HTTP and the command, for skips, evictions and loads. Workers of release 0.3.0. A secure cluster.
 - A backup or a restore during a load or with a skip waiting. Restores of state that last for minutes (K16).
 - Partitions, lost disks, and failures of long-term storage.
+
+## Objects recorded in steps, and the incremental collector
+
+A second tester, who wrote neither, read 5f1b4f84 ([the container's lock](container-lock.md)) together with a586a21a, and ran a release build that has both. No bug was found.
+
+### By reading
+
+| between two steps, or in the inbox | why no event is harmed |
+| --- | --- |
+| A collection | The collector takes the mutex for each stream's look, and counts as unused only objects before that look's `next`. Holes have the same bound. A change that it takes early is looked at after the last step |
+| A manifest, a scrub or a spot check, none of which takes the mutex | The object stays in `unrecorded` until the last step, so the manifest names it. The others delete nothing |
+| A takeover, a snapshot or the log's truncation | Each append has its own record, and is answered once that is durable. The rest are in no state, and are sent again |
+| An abort, a seal or retention | Each append is judged in its own step, against the state as it then is |
+| The stream's deletion | The remaining appends have no destination, and fail. Only a deletion removes a stream's shelf, so what the collector remembers of a live stream stays true |
+| A sender's appends are sent through the log | All that it still has go together, in order. An append enters an object only at the end of a run that has nothing in the log |
+| A backup | It reads segments up to a cut, and no held append |
+| The sort by segment | It is stable, and leaves named writers' appends in their order. An anonymous writer has a mark for each segment, and `acknowledged` only rises |
+| A larger write, or a question about marks, overtakes the inbox | Both empty it first, under the lock. A seal does overtake it, and the append is then answered as sealed |
+
+### On real processes
+
+The benchmark ran three hosts with the embedded registry and files in memory, on six cores of a crowded machine. It used `servers`, `load` and `merge`, so the workloads had `client_machines = 1`.
+The first four runs lasted 90 to 130 s, with 20,000 or 50,000 writers, events of 100 to 500 bytes, 25% or 40% of transactions aborted, one or two scales, `retention_s` of 45 or 50, and no limits on latency.
+*Further steps* is `object_recorded_in_steps`. It and the deletions were sampled every 2 s, so a crash hides a few.
+
+| stages; segments | faults | events, all verified | takeovers | further steps | objects deleted |
+| --- | --- | --- | --- | --- | --- |
+| 2 of 6 workers; 96 to 192 | Crashes of owners, a host, workers and all servers, one at a scale and one at a commit. A pause | 1,078,819 | 24 | 0 | 153 |
+| 2 of 32; 320 to 512 | The same | 1,350,599 | 23 | 40 | 169 |
+| 1 of 48, aligned; 768 to 1,024 | Four crashes of owners, one of workers and one of all servers. A stutter, dropped clients and slow storage | 2,399,033 | 31 | 1,846 | 93 |
+| 1 of 48; 900 to 1,024 | 16 aimed freezes, and a crash of workers | 2,601,426 | 72 | 442 | 1,232 |
+| `instant.toml` at load factor 0.05 | None | 39,911 | 0 | not noted | not noted |
+
+No run had a violation, and all drained. In the third, an object held 2,300 appends on average. The last made 65,990 commits. It missed its four limits on the 99th percentile, with 87 ms from end to end against 50, but it ran at the lowest priority beside other work.
+
+For an aimed freeze, a script polled a host's metrics until `log_bypassed` had risen by exactly 512 for each further step, and then stopped the host for 4 s. The signal takes a moment, so the recording may have ended first.
+A standby took 102 backups during that run, and `backup verify` found the last one whole.
+
+### Not tried
+
+- On real processes: a stream's deletion between two steps, a kill that is aimed there, and a collection that is known to fall there. The unit test in `core/tests/recording.rs` has the last.
+- Restoring one of those backups.
+- Named writers, Kafka's clients and HTTP through the inbox. Events too large for the log, detours and compaction.
+- etcd, TLS, lost disks, and the loss of unsynced writes.
+- The rest of both commits: tickets' keys, the read cache, brief reports and the controller's passes.
