@@ -79,3 +79,17 @@ The limits at p99 are 5 ms for an ack, 10 ms for a commit, 8 ms for a read and 5
 - The end-to-end p99 rose from 26.4 s to 28.1 s on `pipeline.toml`, and from 26.5 s to 29.4 s on `ten-hosts.toml`. The limit is 32 s.
 - The ack p50 on `ten-hosts.toml` rose from 7.28 ms to 7.80 ms, and the ranges do not overlap. Its p99 fell from 14.05 ms to 13.45 ms.
 - The median peak memory on `pipeline.toml` rose from 790 MB to 907 MB, which is within the release's range.
+
+## Release 0.3.0 against 9f48b3b0
+
+`pipeline.toml` with TLS and etcd, in turn on a quiet 32-core machine with a disk. Both builds were plain, and each ran its own benchmark. Every event was verified.
+
+| three runs each | 542beb5d | 9f48b3b0 |
+| --- | --- | --- |
+| score | 19,605; 19,548; 19,780 | 21,320; 21,012; 20,899 |
+| clients' CPU, s | 152, 155, 155 | 140, 141, 142 |
+| ack p99, ms | 14.8, 15.3, **236** | 14.3, 14.5, 14.9 |
+| log bytes for each byte | 3.52 to 3.61 | 3.87 to 3.96 |
+
+The score rose by 7%, where the aim is 60%. Neither the release's one miss nor the tenth more of log bytes was traced.
+The manual's earlier row was of a guided build of f66b026a: 19,962, 19,628 and 22,545, with ack p99s of 66, 37 and 15 ms, of which only the last run was quiet.
