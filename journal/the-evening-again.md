@@ -7,3 +7,39 @@
 3. Does `fenwick-double.toml` still collapse once the leader is cheaper, and its machine is spared after a zone's loss?
 
 One machine cannot answer these, since its network is free and its cores are shared.
+
+## Twenty machines, with no store
+
+[A small program](unfinished/README.md) sent the least traffic that any store with three copies needs for the evening, between 20 machines of eight cores and 80 of two. At the peak that is 300,000 datagrams of 1.1 KB a second to the hosts, each answered at once, and TCP in writes of 20 KB: 900 MB/s to the hosts, 1,200 from them, and 600 between them.
+It has no TLS, disk or repeats. Each step lasted 10 s, and there were two runs on one set of machines.
+
+| share of the peak | datagrams lost | answered after 50 ms | the median client's p50 and p99, ms | TCP into the slowest host, of what was due |
+| --- | --- | --- | --- | --- |
+| a tenth | none | 0.07%, 0.03% | 1.5 and 8; 1.6 and 16 | all |
+| half | 0.7%, 1.2% | 3.1%, 5.1% | 1.6 and 132; 1.8 and 167 | all |
+| two thirds | 0.9%, 1.7% | 4.0%, 5.6% | 1.8 and 914; 2.0 and 212 | all |
+| five sixths | 0.6%, 2.2% | 4.7%, 6.6% | 2.8 and 6,578; 3.3 and 3,521 | 87%, 84% |
+| all | 1.9%, 2.4% | 4.6%, 8.5% | 4.9 and 6,124; 5.3 and 4,275 | 72%, 89% |
+
+So **that set's network cannot carry the evening within 50 ms, even at half its peak.** The tunnel is not the whole cause, as we had guessed: the median machine moved all its bytes. One of the twenty could not, in both runs, and other tenants had about three of its cores.
+A store that gave such a machine nothing could do better than this program, which cannot. But the store also sends a third more, and it fell behind at the step where the slowest machine does here.
+
+## The evening on 80 hosts, beside the last release
+
+Both ran once, one after the other, on the same machines: 80 of three cores and 80 of two. Builds were plain, with TLS and etcd. The machines' figures are medians over the peak.
+
+| | 1e2d5d67 | release 0.3.0 | 0.3.0 on other machines, earlier |
+| --- | --- | --- | --- |
+| a bare round trip: median, p99 | 6, 136 ms | 12, 205 ms | |
+| cores stolen from a host's machine: median, p90 | 0.30, 0.92 | 0.42, 1.41 | |
+| cores idle on a client machine, of two | 0.24 | 0.20 | |
+| writes waiting, at 50 s and at most | 12,000 and 597,000 | 105,000 and 1,476,000 | |
+| events through all stages by 180 s, and by 235 s | 25.3 and 36.6 million | 16.3 and 26.4 million | |
+| verified | all 37.2 million | stopped, and not judged | all |
+| a write: median, p99 | 98 ms, **43 s** | | 14 ms, **86 ms** |
+| the longest stall | **100 s** | | 1.6 s |
+| takeovers, of which the faults explain 12 | 66 | | 6 |
+| log bytes for each byte | 8.7 | | |
+
+**Both fall behind on this set,** and the release sooner and further, though more of its cores were stolen. It had carried the same load on another set. So a run on such machines says more about them than about the build, and only two builds on one set can be compared.
+The clients' machines were full: the generator was late with 63% of events. Fifteen hosts shed their segments for being slow, which left the others more. The logs took nearly twice their usual 4.7 bytes for each byte, probably since late stage output cannot wait for an object.

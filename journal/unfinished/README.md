@@ -8,6 +8,7 @@ These patches have not passed `make test`, and no test reads them. Take one up w
 | `testing-losses.patch` | Scripts that test keepers, locks, scrubbing, rights and compressed objects on real processes, reproduce bugs 2240 and 2241, and port older reproductions | Apply it outside the tree. Run each as root in a network and a `/dev/shm` of its own. [Their runs](../testing-losses.md) are recorded |
 | `repair-pace.patch` | A repair of a ledger sends smaller batches, with pauses, when they are late | Its test passes without it too, so [no gain is shown](../one-rule-for-waiting.md). It was never run on real processes |
 | `host-faults.patch` | A script that breaks hosts and file stores in the middle of puts, and zones with their stand-ins, and checks the clients' records | Apply it outside the tree. It needs root. [Its runs](../testing-hosts.md) held, but for one that gave no verdict |
+| `bare-network.patch` | A program that sends the evening's traffic between machines, with no store | Apply it outside the tree, and build it with `rustc -O`. [Its runs](../the-evening-again.md) are recorded |
 | `stages-and-storage.patch` | Scripts that hang workers, skip events, interrupt loads of state, leave streams idle and delay writers, and check the clients' records | Apply it outside the tree, and begin with its `up.sh`. [Their runs](../testing-stages-and-storage.md) are recorded |
 | `zone-trace.patch` | Every process notes its syncs, uploads and counts ten times a second. Scripts run a workload so, print tables, and probe a disk | For measuring only. It was made on the build that first compressed objects. [Its runs](../zone-at-the-peak.md) are recorded |
 | `short-last-call.patch` | With `ZLEAD` set, transactions of a second send their output 250 ms early, so that most bypasses the log | A trial, on top of `zone-trace.patch`. It writes 40% less, in [eleven times the objects](../zone-at-the-peak.md#tried-one-second-transactions-that-bypass-the-log) |
