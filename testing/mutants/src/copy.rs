@@ -1,158 +1,165 @@
-//! Runs checks in a copy of the tree, so that no planted bug is ever in the tree itself.
+//! Builds in a copy of the tree, so that no planted bug is ever in the tree itself.
 
-use std::collections::BTreeMap;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-use std::time::{Duration, Instant};
-use std::{fmt, fs};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
 
-use crate::manifest::Check;
+use crate::manifest::Files;
 
-/// The exit code of `timeout` when it has ended its command.
-const TIMED_OUT: i32 = 124;
-/// `timeout` takes zero for no limit.
-const NO_LIMIT: Duration = Duration::ZERO;
+/// A copy of the tree, with its build beside it. Only files that differ are written, so the next build is short.
+pub struct Copy(PathBuf);
 
-/// What became of a mutant, with the output that shows it. Only the first is a catch.
-#[derive(Debug, PartialEq)]
-pub enum Verdict {
-    Caught(String),
-    Survived(String),
-    TimedOut,
-    DoesNotCompile(String),
-    FailsWithNoBug(String),
+/// A program that Cargo has built.
+pub struct Program {
+    pub path: PathBuf,
+    /// Its package's folder, where Cargo would run it.
+    pub folder: PathBuf,
+    pub package: String,
+    pub target: Target,
+    pub is_test: bool,
 }
 
-impl fmt::Display for Verdict {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Caught(line) => write!(f, "caught: {line}"),
-            Self::Survived(line) => write!(f, "SURVIVED: {line}"),
-            Self::TimedOut => write!(f, "TIMED OUT before any test failed"),
-            Self::DoesNotCompile(said) => write!(f, "DOES NOT COMPILE:\n{said}"),
-            Self::FailsWithNoBug(said) => write!(f, "ITS CHECK FAILS with no bug planted:\n{said}"),
-        }
+#[derive(Deserialize)]
+pub struct Target {
+    pub name: String,
+    pub kind: Vec<String>,
+}
+
+/// What the compiler says.
+#[derive(Deserialize)]
+pub struct Diagnostic {
+    level: String,
+    pub rendered: Option<String>,
+    spans: Vec<Span>,
+    children: Vec<Diagnostic>,
+}
+
+#[derive(Deserialize)]
+struct Span {
+    file_name: PathBuf,
+    byte_start: usize,
+    expansion: Option<Box<Expansion>>,
+}
+
+#[derive(Deserialize)]
+struct Expansion {
+    span: Span,
+}
+
+#[derive(Deserialize)]
+struct Profile {
+    test: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "reason", rename_all = "kebab-case")]
+enum Message {
+    CompilerArtifact {
+        package_id: String,
+        manifest_path: PathBuf,
+        target: Target,
+        profile: Profile,
+        executable: Option<PathBuf>,
+    },
+    CompilerMessage {
+        message: Diagnostic,
+    },
+    #[serde(other)]
+    Other,
+}
+
+impl Diagnostic {
+    /// Each file and byte that it points at, with the places that called the macros there.
+    pub fn places(&self) -> impl Iterator<Item = (&Path, usize)> {
+        let spans = self.spans.iter().chain(self.children.iter().flat_map(|child| &child.spans));
+        spans
+            .flat_map(|span| std::iter::successors(Some(span), |span| Some(&span.expansion.as_ref()?.span)))
+            .map(|span| (&*span.file_name, span.byte_start))
     }
 }
 
-/// A copy of the tree. Only its build, which is beside it, is kept for the next run.
-pub struct Copy(PathBuf);
-
 impl Copy {
-    pub fn make(from: &Path, to: PathBuf) -> Result<Self> {
+    /// Leaves the files in `planted` to [`Self::write`].
+    pub fn update(from: &Path, to: PathBuf, planted: &Files) -> Result<Self> {
         let copy = Self(to);
-        let _ = fs::remove_dir_all(&copy.0);
-        copy_folder(from, &copy.0)?;
+        copy.update_folder(from, Path::new(""), planted)?;
         Ok(copy)
     }
 
-    pub fn path(&self) -> &Path {
-        &self.0
+    fn update_folder(&self, root: &Path, folder: &Path, planted: &Files) -> Result<()> {
+        fs::create_dir_all(self.0.join(folder))?;
+        for entry in fs::read_dir(self.0.join(folder))? {
+            let entry = entry?;
+            if !root.join(folder).join(entry.file_name()).exists() {
+                fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path()))?;
+            }
+        }
+        for entry in fs::read_dir(root.join(folder))? {
+            let entry = entry?;
+            let (name, kind) = (entry.file_name(), entry.file_type()?);
+            let path = folder.join(&name);
+            if kind.is_dir() && name != "target" && !name.to_string_lossy().starts_with('.') {
+                self.update_folder(root, &path, planted)?;
+            } else if kind.is_file() && !planted.contains_key(&path) {
+                self.write_file(&path, &fs::read(entry.path())?)?;
+                fs::set_permissions(self.0.join(path), entry.metadata()?.permissions())?;
+            }
+        }
+        Ok(())
     }
 
-    /// How long the check takes to pass with no bug planted, or what it said if it fails.
-    #[expect(clippy::disallowed_methods, reason = "this times a real process")]
-    pub fn baseline(&self, check: &Check) -> Result<Result<Duration, String>> {
-        let built = self.shell(&check.build, NO_LIMIT)?;
-        let start = Instant::now();
-        let output = if built.status.success() { self.shell(&check.run, NO_LIMIT)? } else { built };
-        Ok(if output.status.success() { Ok(start.elapsed()) } else { Err(text(&output)) })
+    /// Where several of the layers have a file, the last one's text is written.
+    pub fn write(&self, layers: &[&Files]) -> Result<()> {
+        let files = std::collections::BTreeMap::from_iter(layers.iter().copied().flatten());
+        files.into_iter().try_for_each(|(path, text)| self.write_file(path, text.as_bytes()))
     }
 
-    /// Runs the check with the files edited, and then restores them.
-    pub fn judge(
+    fn write_file(&self, path: &Path, bytes: &[u8]) -> Result<()> {
+        let path = self.0.join(path);
+        if fs::read(&path).ok().as_deref() != Some(bytes) {
+            fs::write(path, bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Runs Cargo on the whole workspace, so that dependencies always have the same features and are built once.
+    pub fn cargo<'a>(
         &self,
-        check: &Check,
-        edited: &BTreeMap<PathBuf, String>,
-        limit: Duration,
-    ) -> Result<Verdict> {
-        let mut originals = Vec::new();
-        for (file, text) in edited {
-            let path = self.0.join(file);
-            originals.push((path.clone(), fs::read(&path)?));
-            fs::write(path, text)?;
-        }
-        let verdict = self.run(check, limit)?;
-        originals.into_iter().try_for_each(|(path, original)| fs::write(path, original))?;
-        Ok(verdict)
-    }
-
-    fn run(&self, check: &Check, limit: Duration) -> Result<Verdict> {
-        let built = self.shell(&check.build, NO_LIMIT)?;
-        if !built.status.success() {
-            return Ok(Verdict::DoesNotCompile(text(&built)));
-        }
-        let output = self.shell(&check.run, limit)?;
-        let said = text(&output);
-        Ok(
-            match said.lines().rfind(|line| line.contains(&check.caught)).filter(|_| !output.status.success())
-            {
-                Some(catch) => Verdict::Caught(catch.into()),
-                None if output.status.code() == Some(TIMED_OUT) => Verdict::TimedOut,
-                None => Verdict::Survived(said.trim_end().lines().last().unwrap_or_default().into()),
-            },
-        )
-    }
-
-    /// At the limit, `timeout` ends the command's whole process group, and so the servers that a test has started.
-    fn shell(&self, command: &str, limit: Duration) -> Result<Output> {
-        let mut shell = Command::new("timeout");
-        // With no limit, the command stays in this process's group, where Ctrl-C reaches it.
-        shell
-            .args((limit == NO_LIMIT).then_some("--foreground"))
-            .args(["--kill-after=10", &limit.as_secs_f64().to_string(), "sh", "-c", command])
+        arguments: impl IntoIterator<Item = &'a str>,
+    ) -> Result<Result<Vec<Program>, Vec<Diagnostic>>> {
+        let output = Command::new("cargo")
+            .args(arguments)
+            .args(["--workspace", "--message-format=json"])
             .current_dir(&self.0)
-            .env("CARGO_TARGET_DIR", self.0.with_file_name("build"));
-        shell.output().context("cannot run `timeout`, which is part of GNU coreutils")
-    }
-}
-
-impl Drop for Copy {
-    fn drop(&mut self) {
-        let _ = fs::remove_dir_all(&self.0);
-    }
-}
-
-fn copy_folder(from: &Path, to: &Path) -> Result<()> {
-    fs::create_dir_all(to)?;
-    for entry in fs::read_dir(from)? {
-        let entry = entry?;
-        let (name, kind) = (entry.file_name(), entry.file_type()?);
-        if kind.is_file() {
-            fs::copy(entry.path(), to.join(name))?;
-        } else if kind.is_dir() && name != "target" && !name.to_string_lossy().starts_with('.') {
-            copy_folder(&entry.path(), &to.join(name))?;
+            .env("CARGO_TARGET_DIR", self.0.with_file_name("build"))
+            .output()?;
+        let (mut programs, mut errors) = (Vec::new(), Vec::new());
+        for message in serde_json::Deserializer::from_slice(&output.stdout).into_iter() {
+            match message? {
+                Message::CompilerArtifact { package_id, manifest_path, target, profile, executable } => {
+                    let Some(path) = executable else { continue };
+                    // An id ends in `#name@version`.
+                    let package =
+                        package_id.rsplit(['#', '@']).nth(1).context("a package has no name")?.into();
+                    let folder = manifest_path.with_file_name("");
+                    programs.push(Program { path, folder, package, target, is_test: profile.test });
+                }
+                Message::CompilerMessage { message } if message.level == "error" => errors.push(message),
+                _ => {}
+            }
         }
+        ensure!(output.status.success() || !errors.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(if errors.is_empty() { Ok(programs) } else { Err(errors) })
     }
-    Ok(())
+}
+
+pub fn rendered(errors: &[Diagnostic]) -> String {
+    errors.iter().filter_map(|error| error.rendered.as_deref()).collect()
 }
 
 pub fn text(output: &Output) -> String {
     String::from_utf8_lossy(&output.stderr).into_owned() + &String::from_utf8_lossy(&output.stdout)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_failed_test_is_a_catch_and_the_bug_is_always_taken_out() {
-        let folder = tempfile::tempdir().unwrap();
-        let copy = Copy::make(Path::new(env!("CARGO_MANIFEST_DIR")), folder.path().join("tree")).unwrap();
-        let edited = BTreeMap::from([("Cargo.toml".into(), "bug FAILED".into())]);
-        let judge = |build: &str, run: &str, limit| {
-            let check = Check { build: build.into(), run: run.into(), caught: "FAILED".into() };
-            let verdict = copy.judge(&check, &edited, limit).unwrap();
-            assert_eq!(fs::read(copy.path().join("Cargo.toml")).unwrap(), include_bytes!("../Cargo.toml"));
-            verdict
-        };
-        let said = || String::from("bug FAILED");
-        assert_eq!(judge("true", "! cat Cargo.toml", NO_LIMIT), Verdict::Caught(said()));
-        assert_eq!(judge("true", "cat Cargo.toml", NO_LIMIT), Verdict::Survived(said()));
-        assert_eq!(judge("true", "false", NO_LIMIT), Verdict::Survived(String::new()));
-        assert_eq!(judge("! cat Cargo.toml", "true", NO_LIMIT), Verdict::DoesNotCompile(said()));
-        assert_eq!(judge("true", "exec sleep 1000", Duration::from_millis(100)), Verdict::TimedOut);
-    }
 }

@@ -1,57 +1,70 @@
-//! Plants the bugs in `mutants/` one at a time, and requires that each is caught.
+//! Plants the bugs in `mutants/`, and requires that each is caught.
 //!
-//! The bugs exist only in a copy of the tree, so no build of Anabranch has a switch for them. A catch counts only
-//! if the same check passes without the bug, and the copy compiles with it.
+//! The bugs exist only in a copy of the tree, so no build of Anabranch has a switch for them. The copy is built once,
+//! with every mutant behind a switch. One that cannot have a switch gets a build of its own. A catch counts only if the
+//! test that failed passes without the bug.
 
 mod copy;
 mod manifest;
+mod switches;
+#[cfg(test)]
+mod tests;
+mod trial;
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::BTreeSet;
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::thread;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use clap::Parser;
+use parking_lot::Mutex;
 
-use crate::copy::{Copy, Verdict, text};
+use crate::copy::{Copy, Diagnostic, Program, rendered, text};
 use crate::manifest::{Manifest, Mutant};
+use crate::switches::Switched;
+use crate::trial::{Judge, Limits, Verdict};
 
 fn root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).expect("this crate is in the workspace")
 }
 
-/// With no argument, every mutant is run.
+/// Plants bugs in a copy of the tree, and requires that each is caught.
 #[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    selection: Selection,
+    /// How many mutants to try at once. [default: one for each core]
+    #[arg(long)]
+    jobs: Option<NonZero<usize>>,
+    #[command(flatten)]
+    limits: Limits,
+}
+
+#[derive(clap::Args)]
 struct Selection {
+    /// The mutants to run, in this order. [default: all]
     names: Vec<String>,
     /// Only the mutants of files that differ from this Git revision.
     #[arg(long, value_name = "REVISION")]
     changed: Option<String>,
-    /// Only this one of the `--shards` equal parts, counted from 0. Each has its own build, so they can run at once.
-    #[arg(long, default_value_t = 0)]
-    shard: usize,
-    #[arg(long, default_value_t = 1)]
-    shards: usize,
 }
 
 impl Selection {
-    fn choose<'a>(&self, mutants: &'a [Mutant]) -> Result<Vec<&'a Mutant>> {
-        ensure!(self.shard < self.shards, "--shard must be less than --shards");
-        if let Some(name) = self.names.iter().find(|name| mutants.iter().all(|mutant| mutant.name != **name))
-        {
-            bail!("there is no mutant {name}");
-        }
-        let changed = self.changed.as_deref().map(files_changed_since).transpose()?;
-        let is_wanted = |mutant: &&Mutant| {
-            (self.names.is_empty() || self.names.contains(&mutant.name))
-                && changed.as_ref().is_none_or(|files| files.iter().any(|file| mutant.concerns(file)))
+    fn choose<'a>(&self, all: &'a [Mutant]) -> Result<Vec<&'a Mutant>> {
+        let named = |name: &String| {
+            all.iter().find(|mutant| mutant.name == *name).ok_or_else(|| anyhow!("there is no mutant {name}"))
         };
-        let mut wanted = Vec::from_iter(mutants.iter().filter(is_wanted));
-        // In this order, taking one bug out and planting the next rebuilds the fewest crates.
-        wanted.sort_by_key(|mutant| (mutant.program(), mutant.first_file()));
-        Ok(wanted.into_iter().skip(self.shard).step_by(self.shards).collect())
+        let mut chosen = match &self.names[..] {
+            [] => Vec::from_iter(all),
+            names => names.iter().map(named).collect::<Result<_>>()?,
+        };
+        if let Some(revision) = &self.changed {
+            let files = files_changed_since(revision)?;
+            chosen.retain(|mutant| files.iter().any(|file| mutant.concerns(file)));
+        }
+        Ok(chosen)
     }
 }
 
@@ -63,53 +76,105 @@ fn files_changed_since(revision: &str) -> Result<Vec<PathBuf>> {
 }
 
 fn main() -> Result<()> {
-    let (selection, manifest) = (Selection::parse(), Manifest::read(root())?);
-    let mutants = selection.choose(&manifest.mutants)?;
-    let copy = Copy::make(root(), root().join(format!("target/mutants/{}/tree", selection.shard)))?;
-    let (mut baselines, mut missed) = (BTreeMap::new(), Vec::new());
-    // The checks of one test program run first with no bug planted, so that it is built that way only once.
-    for group in mutants.chunk_by(|a, b| a.program() == b.program()) {
-        for mutant in group {
-            if let Entry::Vacant(entry) = baselines.entry(manifest.check_of(mutant)?) {
-                let baseline = copy.baseline(entry.key())?;
-                entry.insert(baseline);
-            }
-        }
-        for mutant in group {
-            let check = &manifest.check_of(mutant)?;
-            let verdict = match &baselines[check] {
-                Ok(took) => copy.judge(check, &mutant.edited_files(copy.path())?, time_limit(*took))?,
-                Err(said) => Verdict::FailsWithNoBug(said.clone()),
-            };
-            println!("{}: {verdict}", mutant.name);
-            if !matches!(verdict, Verdict::Caught(_)) {
-                missed.push(&mutant.name);
-            }
-        }
-    }
-    ensure!(missed.is_empty(), "{} of {} were not caught: {missed:?}", missed.len(), mutants.len());
-    println!("all {} mutants were caught", mutants.len());
+    let (Arguments { selection, jobs, limits }, manifest) = (Arguments::parse(), Manifest::read(root())?);
+    let chosen = selection.choose(&manifest.mutants)?;
+    let jobs = jobs.map_or_else(thread::available_parallelism, Ok)?.get();
+    let copy = Copy::update(root(), root().join("target/mutants/tree"), &manifest.originals)?;
+    let missed = Mutex::new(Vec::new());
+    run(&copy, &manifest, &chosen, &Judge::new(limits), jobs, |mutant, verdict| {
+        println!("{}: {verdict}", mutant.name);
+        missed.lock().extend((!matches!(verdict, Verdict::Caught(_))).then(|| mutant.name.clone()));
+    })?;
+    let missed = missed.into_inner();
+    ensure!(missed.is_empty(), "{} of {} were not caught: {}", missed.len(), chosen.len(), missed.join(" "));
+    println!("all {} mutants were caught", chosen.len());
     Ok(())
 }
 
-/// A bug may make a test wait out its own timeouts before it fails, so the limit is generous.
-fn time_limit(with_no_bug: Duration) -> Duration {
-    Duration::from_secs(300) + 5 * with_no_bug
+fn run(
+    copy: &Copy,
+    manifest: &Manifest,
+    chosen: &[&Mutant],
+    judge: &Judge,
+    jobs: usize,
+    report: impl Fn(&Mutant, Verdict) + Sync,
+) -> Result<()> {
+    let switched = plant_all_that_compile(copy, manifest)?;
+    let (alone, together): (Vec<&Mutant>, Vec<_>) =
+        chosen.iter().partition(|mutant| switched.left_out.contains(&&*mutant.name));
+    eprintln!("building {} mutants together, and then {} one by one", together.len(), alone.len());
+    let build_with_no_bug = |mutants: &[&Mutant]| {
+        copy.write(&[&manifest.originals, &switched.files])?;
+        build(copy, mutants)?.map_err(|errors| anyhow!(rendered(&errors)))
+    };
+
+    let programs = build_with_no_bug(&together)?;
+    let waiting = Mutex::new(together.into_iter());
+    let work = || {
+        for mutant in std::iter::from_fn(|| waiting.lock().next()) {
+            let tried = judge.try_to_catch(mutant, true, &programs)?;
+            report(mutant, tried.map_or_else(Ok, |failure| judge.confirm(failure))?);
+        }
+        anyhow::Ok(())
+    };
+    thread::scope(|scope| {
+        let threads = Vec::from_iter((0..jobs).map(|_| scope.spawn(work)));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a job panicked"))
+    })?;
+
+    let mut failures = Vec::new();
+    for &mutant in &alone {
+        copy.write(&[&manifest.originals, &switched.files, &mutant.edited_files(&manifest.originals)])?;
+        let tried = match build(copy, &[mutant])? {
+            Ok(programs) => judge.try_to_catch(mutant, false, &programs)?,
+            Err(errors) => Err(Verdict::DoesNotCompile(rendered(&errors))),
+        };
+        match tried {
+            Ok(failure) => failures.push((mutant, failure)),
+            Err(verdict) => report(mutant, verdict),
+        }
+    }
+    build_with_no_bug(&Vec::from_iter(failures.iter().map(|(mutant, _)| *mutant)))?;
+    for (mutant, failure) in failures {
+        report(mutant, judge.confirm(failure)?);
+    }
+    Ok(())
 }
 
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use super::*;
-
-    #[test]
-    fn shards_have_every_mutant_once() {
-        let mutants = Manifest::read(root()).unwrap().mutants;
-        let shard = |shard| {
-            Selection { names: Vec::new(), changed: None, shard, shards: 3 }.choose(&mutants).unwrap()
+/// Plants every mutant, chosen or not, so that the build serves the next choice too. Those that the compiler blames
+/// for an error are left out.
+fn plant_all_that_compile<'a>(copy: &Copy, manifest: &'a Manifest) -> Result<Switched<'a>> {
+    let mut blamed = BTreeSet::new();
+    loop {
+        let wanted = manifest.mutants.iter().filter(|mutant| !blamed.contains(&*mutant.name));
+        let mut switched = Switched::plant(&manifest.originals, wanted)?;
+        copy.write(&[&manifest.originals, &switched.files])?;
+        let Err(errors) = copy.cargo(["check", "--keep-going"])? else {
+            switched.left_out.extend(blamed);
+            eprintln!("these have no switch: {}", switched.left_out.join(" "));
+            return Ok(switched);
         };
-        let names = Vec::from_iter((0..3).flat_map(shard).map(|mutant| &mutant.name));
-        assert_eq!([names.len(), BTreeSet::from_iter(&names).len()], [mutants.len(); 2]);
+        let known = blamed.len();
+        for error in &errors {
+            if let Some(mutant) = error.places().find_map(|(file, byte)| switched.mutant_at(file, byte))
+                && blamed.insert(mutant)
+            {
+                eprintln!(
+                    "{mutant} does not compile behind a switch:\n{}",
+                    rendered(std::slice::from_ref(error))
+                );
+            }
+        }
+        if blamed.len() == known {
+            bail!("the copy does not compile:\n{}", rendered(&errors));
+        }
     }
+}
+
+fn build(copy: &Copy, mutants: &[&Mutant]) -> Result<Result<Vec<Program>, Vec<Diagnostic>>> {
+    if mutants.is_empty() {
+        return Ok(Ok(Vec::new()));
+    }
+    let targets = BTreeSet::from_iter(mutants.iter().flat_map(|mutant| mutant.check.targets()));
+    copy.cargo(["test", "--no-run"].into_iter().chain(targets.iter().map(String::as_str)))
 }

@@ -1,48 +1,79 @@
 //! What the files in `mutants/` say. Each `find` must be in its file exactly once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::Parser;
 use serde::Deserialize;
 
 const FOLDER: &str = "testing/mutants/mutants";
 
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+/// The text of some files, by their paths from the root of the tree.
+pub type Files = BTreeMap<PathBuf, String>;
+
+#[derive(Default)]
 pub struct Manifest {
-    checks: BTreeMap<String, Check>,
     pub mutants: Vec<Mutant>,
+    /// Each file that a mutant changes, as it is in the tree.
+    pub originals: Files,
 }
 
-/// Shell commands, run at the root of the copy.
-#[derive(Clone, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
-#[serde(deny_unknown_fields)]
-pub struct Check {
-    pub build: String,
-    pub run: String,
-    /// Marks the line of output that tells of a catch, so that no other way of failing passes for one.
-    pub caught: String,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Mutant {
     pub name: String,
-    /// The name of the check that catches it, unless it has `test`.
-    check: Option<String>,
-    /// The arguments of the `cargo test` that catches it.
-    test: Option<String>,
+    pub check: Check,
     /// The file that describes it.
-    #[serde(skip)]
-    source: PathBuf,
-    edits: Vec<Edit>,
+    pub source: PathBuf,
+    pub edits: Vec<Edit>,
+}
+
+/// What must fail when the bug is planted.
+pub enum Check {
+    Tests(Tests),
+    /// The name of one of the simulator's scenarios.
+    Storm(String),
+}
+
+/// The arguments of `cargo test` that a mutant may use.
+#[derive(Parser)]
+#[command(no_binary_name = true)]
+pub struct Tests {
+    #[arg(short)]
+    pub package: String,
+    #[arg(long)]
+    pub lib: bool,
+    #[arg(long)]
+    pub test: Option<String>,
+    pub filters: Vec<String>,
+}
+
+pub struct Edit {
+    pub file: PathBuf,
+    /// The bytes of the original that it replaces.
+    pub range: Range<usize>,
+    pub text: String,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Edit {
+struct WrittenFile {
+    mutants: Vec<WrittenMutant>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WrittenMutant {
+    name: String,
+    test: Option<String>,
+    storm: Option<String>,
+    edits: Vec<WrittenEdit>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WrittenEdit {
     file: PathBuf,
     find: String,
     replace: String,
@@ -51,77 +82,74 @@ struct Edit {
 impl Manifest {
     /// Fails if any mutant no longer fits the tree.
     pub fn read(root: &Path) -> Result<Self> {
-        let mut manifest = Self::default();
-        for entry in fs::read_dir(root.join(FOLDER))? {
-            let source = Path::new(FOLDER).join(entry?.file_name());
-            let part: Self = toml::from_str(&fs::read_to_string(root.join(&source))?)
+        let (mut manifest, mut misfits) = (Self::default(), Vec::new());
+        let names = fs::read_dir(root.join(FOLDER))?.map(|entry| Ok(entry?.file_name()));
+        for name in names.collect::<Result<BTreeSet<_>>>()? {
+            let source = Path::new(FOLDER).join(name);
+            let file: WrittenFile = toml::from_str(&fs::read_to_string(root.join(&source))?)
                 .with_context(|| source.display().to_string())?;
-            manifest.checks.extend(part.checks);
-            manifest
-                .mutants
-                .extend(part.mutants.into_iter().map(|mutant| Mutant { source: source.clone(), ..mutant }));
+            for mutant in file.mutants {
+                let name = mutant.name.clone();
+                if let Err(error) = manifest.add(root, &source, mutant) {
+                    misfits.push(format!("update the mutant {name} in {}: {error:#}", source.display()));
+                }
+            }
         }
-        manifest.mutants.sort_by(|a, b| a.source.cmp(&b.source));
-        let misfits = manifest
-            .mutants
-            .iter()
-            .filter_map(|mutant| manifest.check_of(mutant).and(mutant.edited_files(root)).err());
-        let misfits = Vec::from_iter(misfits.map(|error| format!("{error:#}")));
         ensure!(misfits.is_empty(), "{}", misfits.join("\n"));
         Ok(manifest)
     }
 
-    pub fn check_of(&self, mutant: &Mutant) -> Result<Check> {
-        match (&mutant.check, &mutant.test) {
-            (Some(name), None) => self
-                .checks
-                .get(name)
-                .cloned()
-                .with_context(|| format!("{} names an unknown check", mutant.name)),
-            (None, Some(arguments)) => Ok(Check {
-                build: format!("cargo test --quiet --no-run {arguments}"),
-                run: format!("cargo test --quiet {arguments}"),
-                caught: "--- FAILED".into(),
-            }),
-            _ => bail!("{} needs either a check or a test", mutant.name),
+    fn add(&mut self, root: &Path, source: &Path, written: WrittenMutant) -> Result<()> {
+        let WrittenMutant { name, test, storm, edits: written_edits } = written;
+        ensure!(self.mutants.iter().all(|other| other.name != name), "its name is taken");
+        let check = match (test, storm) {
+            (Some(arguments), None) => Check::Tests(Tests::try_parse_from(arguments.split_whitespace())?),
+            (None, Some(scenario)) => Check::Storm(scenario),
+            _ => bail!("it needs either a test or a storm"),
+        };
+        let mut edits = Vec::new();
+        for WrittenEdit { file, find, replace } in written_edits {
+            let about_file = || file.display().to_string();
+            if !self.originals.contains_key(&file) {
+                let text = fs::read_to_string(root.join(&file)).with_context(about_file)?;
+                self.originals.insert(file.clone(), text);
+            }
+            let range = only_match(&self.originals[&file], &find).with_context(about_file)?;
+            edits.push(Edit { file, range, text: replace });
         }
+        edits.sort_by(|a, b| (&a.file, a.range.start).cmp(&(&b.file, b.range.start)));
+        ensure!(
+            edits.is_sorted_by(|a, b| a.file != b.file || a.range.end <= b.range.start),
+            "its edits overlap"
+        );
+        self.mutants.push(Mutant { name, check, source: source.into(), edits });
+        Ok(())
+    }
+}
+
+fn only_match(text: &str, find: &str) -> Result<Range<usize>> {
+    match Vec::from_iter(text.match_indices(find))[..] {
+        [(start, _)] => Ok(start..start + find.len()),
+        ref matches => bail!("{find:?} is there {} times", matches.len()),
     }
 }
 
 impl Mutant {
-    /// Names the program that checks it: the check, or the arguments of `cargo test` without the tests' names.
-    pub fn program(&self) -> Vec<&str> {
-        let words = Vec::from_iter(self.test.iter().flat_map(|test| test.split_whitespace()));
-        let targets = words.windows(2).filter(|pair| matches!(pair, ["-p" | "--test", _] | [_, "--lib"]));
-        self.check.as_deref().into_iter().chain(targets.map(|pair| pair[1])).collect()
-    }
-
-    pub fn first_file(&self) -> Option<&Path> {
-        self.edits.first().map(|edit| &*edit.file)
-    }
-
     /// Whether it is described in `file`, or changes it.
     pub fn concerns(&self, file: &Path) -> bool {
         self.source == file || self.edits.iter().any(|edit| edit.file == file)
     }
 
     /// The new text of each file that it changes.
-    pub fn edited_files(&self, root: &Path) -> Result<BTreeMap<PathBuf, String>> {
-        let mut files = BTreeMap::new();
-        for Edit { file, find, replace } in &self.edits {
-            let text = files.remove(file).map_or_else(|| fs::read_to_string(root.join(file)), Ok);
-            let stale = || format!("the mutant {} no longer fits {}", self.name, file.display());
-            let text = text.with_context(stale)?;
-            let matches = text.matches(find).count();
-            ensure!(
-                matches == 1,
-                "{}: {find:?} is there {matches} times. Update {}",
-                stale(),
-                self.source.display()
-            );
-            files.insert(file.clone(), text.replace(find, replace));
+    pub fn edited_files(&self, originals: &Files) -> Files {
+        let mut files = Files::new();
+        for Edit { file, range, text } in self.edits.iter().rev() {
+            files
+                .entry(file.clone())
+                .or_insert_with(|| originals[file].clone())
+                .replace_range(range.clone(), text);
         }
-        Ok(files)
+        files
     }
 }
 
@@ -136,17 +164,6 @@ mod tests {
 
     #[test]
     fn an_edit_must_match_exactly_once() {
-        let fits = |find: &str| {
-            let edit = Edit { file: "Cargo.toml".into(), find: find.into(), replace: String::new() };
-            let mutant = Mutant {
-                name: "m".into(),
-                check: None,
-                test: None,
-                source: PathBuf::new(),
-                edits: vec![edit],
-            };
-            mutant.edited_files(crate::root()).is_ok()
-        };
-        assert_eq!(["no such text", "[workspace]", "workspace"].map(fits), [false, true, false]);
+        assert_eq!(["c", "b", "a"].map(|find| only_match("aba", find).ok()), [None, Some(1..2), None]);
     }
 }
