@@ -144,7 +144,7 @@ fn run(
 /// Plants every mutant, chosen or not, so that the build serves the next choice too. Those that the compiler blames
 /// for an error are left out.
 fn plant_all_that_compile<'a>(copy: &Copy, manifest: &'a Manifest) -> Result<Switched<'a>> {
-    let mut blamed = BTreeSet::new();
+    let mut blamed = BTreeSet::from_iter(manifest.mutants.iter().filter(|it| it.alone).map(|it| &*it.name));
     loop {
         let wanted = manifest.mutants.iter().filter(|mutant| !blamed.contains(&*mutant.name));
         let mut switched = Switched::plant(&manifest.originals, wanted)?;
@@ -160,7 +160,7 @@ fn plant_all_that_compile<'a>(copy: &Copy, manifest: &'a Manifest) -> Result<Swi
                 && blamed.insert(mutant)
             {
                 eprintln!(
-                    "{mutant} does not compile behind a switch:\n{}",
+                    "{mutant} does not compile behind a switch, so mend it or give it `alone = true`:\n{}",
                     rendered(std::slice::from_ref(error))
                 );
             }

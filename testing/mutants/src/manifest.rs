@@ -24,6 +24,8 @@ pub struct Manifest {
 pub struct Mutant {
     pub name: String,
     pub check: Check,
+    /// It does not compile behind a switch. Saying so spares every run the attempt, and the rebuild that follows.
+    pub alone: bool,
     /// The file that describes it.
     pub source: PathBuf,
     pub edits: Vec<Edit>,
@@ -68,6 +70,8 @@ struct WrittenMutant {
     name: String,
     test: Option<String>,
     storm: Option<String>,
+    #[serde(default)]
+    alone: bool,
     edits: Vec<WrittenEdit>,
 }
 
@@ -100,7 +104,7 @@ impl Manifest {
     }
 
     fn add(&mut self, root: &Path, source: &Path, written: WrittenMutant) -> Result<()> {
-        let WrittenMutant { name, test, storm, edits: written_edits } = written;
+        let WrittenMutant { name, test, storm, alone, edits: written_edits } = written;
         ensure!(self.mutants.iter().all(|other| other.name != name), "its name is taken");
         let check = match (test, storm) {
             (Some(arguments), None) => Check::Tests(Tests::try_parse_from(arguments.split_whitespace())?),
@@ -122,7 +126,7 @@ impl Manifest {
             edits.is_sorted_by(|a, b| a.file != b.file || a.range.end <= b.range.start),
             "its edits overlap"
         );
-        self.mutants.push(Mutant { name, check, source: source.into(), edits });
+        self.mutants.push(Mutant { name, check, alone, source: source.into(), edits });
         Ok(())
     }
 }
