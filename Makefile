@@ -122,8 +122,8 @@ soak: build-audit tools
 	target/release/anabranch-audit run --light $(FROM_SEED) --clusters 5 --faults 60 --progress-every 3
 	target/release/anabranch-audit lost-site $(FROM_SEED) --runs 50
 
-# Plants protocol bugs one at a time, and requires that each is caught. MUTANTS may name some, or give flags such as
-# `--changed main` or `--shard 0 --shards 4`.
+# Plants protocol bugs in a copy of the tree, and requires that each is caught. MUTANTS may name some, or give flags such as
+# `--changed main` or `--jobs 4`.
 mutants:
 	cargo run --locked -p anabranch-mutants -- $(MUTANTS)
 

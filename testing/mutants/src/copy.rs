@@ -56,7 +56,7 @@ struct Profile {
 
 #[derive(Deserialize)]
 #[serde(tag = "reason", rename_all = "kebab-case")]
-enum Message {
+enum Line {
     CompilerArtifact {
         package_id: String,
         manifest_path: PathBuf,
@@ -139,7 +139,7 @@ impl Copy {
         let (mut programs, mut errors) = (Vec::new(), Vec::new());
         for message in serde_json::Deserializer::from_slice(&output.stdout).into_iter() {
             match message? {
-                Message::CompilerArtifact { package_id, manifest_path, target, profile, executable } => {
+                Line::CompilerArtifact { package_id, manifest_path, target, profile, executable } => {
                     let Some(path) = executable else { continue };
                     // An id ends in `#name@version`.
                     let package =
@@ -147,7 +147,7 @@ impl Copy {
                     let folder = manifest_path.with_file_name("");
                     programs.push(Program { path, folder, package, target, is_test: profile.test });
                 }
-                Message::CompilerMessage { message } if message.level == "error" => errors.push(message),
+                Line::CompilerMessage { message } if message.level == "error" => errors.push(message),
                 _ => {}
             }
         }
