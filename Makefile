@@ -1,6 +1,7 @@
 .PHONY: build build-audit build-guided build-kafka profile check demo dist test test-programs test-docs test-real test-simulated test-pytest test-audit test-kafka test-kafka-quick test-python test-upgrade audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-large-state bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-storage bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
+KAFKA_VENV = $(CURDIR)/target/kafka-clients/venv/bin
 export PATH := $(PATH):$(CURDIR)/target/tools/minio/bin
 
 # Link-time optimisation and debug information are left to the guided build, since they take minutes.
@@ -98,8 +99,10 @@ test-upgrade: build-audit
 # that. AUDIT may give flags for the first, such as --seed 7, and SCENARIOS may name some of the second.
 audit: build-audit tools
 	@python/tools/install dev
+	@testing/kafka/run --quick --collect-only >/dev/null
 	target/release/anabranch-audit run --python $(VENV)/python --clusters 3 $(AUDIT); storms=$$?; \
 		target/release/anabranch-audit run --light --clusters 4 $(AUDIT) || storms=1; \
+		target/release/anabranch-audit run --light --kafka-python $(KAFKA_VENV)/python --threads 8 --clusters 2 $(AUDIT) || storms=1; \
 		target/release/anabranch-audit lost-site --runs 3 || storms=1; \
 		target/release/anabranch-audit scenarios --python $(VENV)/python --clusters 3 $(SCENARIOS) && exit $$storms
 

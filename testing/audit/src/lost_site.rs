@@ -194,7 +194,7 @@ fn restore_site(seed: u64, binary: &Path, evidence: &Path, remains: Remains, rng
 
     let (hosts, ca) = (cluster.addresses(Role::Host), cluster.certs.as_ref().map(|it| it.join("ca.pem")));
     let how = format!("{} on {} hosts", if is_in_place { "in place" } else { "by copying" }, hosts.len());
-    let access = Access { hosts, ca, http: Vec::new(), python: None, command: None, token_file: None };
+    let access = Access { hosts, ca, ..Access::default() };
     let load = remains.bank.reopen(access, &folder, seed, time)?;
     load.require_progress(|_| Ok(()))?;
     let deposits = remains.bank.close(load)?;

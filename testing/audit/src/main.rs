@@ -9,6 +9,8 @@ mod check;
 mod chore;
 mod cluster;
 mod event;
+mod extras;
+mod kafka;
 mod load;
 mod lost_site;
 mod record;
@@ -74,7 +76,8 @@ fn load(access: Access, record: &Path, span: Duration) -> Result<bool> {
         "{} holds a record already",
         record.display()
     );
-    let load = Load::start(access, record, fastrand::u64(..), Mix::Full)?;
+    let mut load = Load::start(access, record, fastrand::u64(..), Mix::Full)?;
+    load.add_kafka()?;
     println!("The load is running.");
     std::thread::sleep(span);
     let progressed = load.require_progress(|_| Ok(()))?;

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{Period, Setting};
 use crate::event::{Author, EventId, Key, Topic};
+use crate::kafka::KafkaFact;
 use crate::rights::{Deed, Guise};
 
 /// Microseconds since 1970, on a clock that never jumps within one process.
@@ -82,6 +83,7 @@ pub enum Fact {
         began: Time,
     },
     Remained(Remains),
+    Kafka(KafkaFact),
     /// An administrator looked at what it sets.
     Observed {
         setting: Setting,
@@ -289,6 +291,10 @@ pub enum Rule {
     Signals,
     /// B1 to B4: a restore and a replay of the outboxes give every deposit once.
     Restores,
+    /// Q1.
+    KafkaOffsets,
+    /// Q13: an idempotent producer without a deadline is never told that it has failed.
+    KafkaProducersGoOn,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

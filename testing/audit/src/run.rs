@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use strum::VariantArray;
 
 use crate::cluster::{self, Clock, Cluster, Tap, Weather};
+use crate::extras::Extras;
 use crate::load::{Load, Mix};
 use crate::record::Fact;
 use crate::schedule::{Kind, Schedule};
@@ -67,9 +68,8 @@ pub struct Run {
     /// The `anabranch` program. By default, the one beside this one
     #[arg(long)]
     binary: Option<PathBuf>,
-    /// A Python that has the package. Without this, no client uses it
-    #[arg(long)]
-    python: Option<PathBuf>,
+    #[command(flatten)]
+    extras: Extras,
     /// Set on the process that runs one cluster: whether it has namespaces of its own.
     #[arg(long, hide = true)]
     isolated: Option<bool>,
@@ -113,14 +113,13 @@ impl Run {
         if Clock::library().is_none() {
             println!("NOT TESTED: clock jumps. They need libfaketime.");
         }
-        if self.python.is_none() && !self.light {
+        if self.extras.python.is_none() && !self.light {
             println!("NOT TESTED: Python. It needs --python.");
         }
-        let python = self.python.as_ref().map(|python| format!("--python={}", python.display()));
         let start = |seed: u64| {
             let mut command = if is_isolated { cluster::isolated(&program) } else { Command::new(&program) };
             let flags = format!("run --seed {seed} {} --isolated {is_isolated} --binary", self.fault_flags());
-            command.args(flags.split(' ')).arg(&binary).args(&python);
+            command.args(flags.split(' ')).arg(&binary).args(self.extras.flags());
             Ok((seed, Process::start(command)?))
         };
         let mut failed = Vec::new();
@@ -134,7 +133,7 @@ impl Run {
                 "FAILED. To repeat its faults: {} run --seed {seed} {} {}",
                 program.display(),
                 self.fault_flags(),
-                python.as_deref().unwrap_or_default()
+                self.extras.flags().join(" ")
             );
         }
         if failed.is_empty() {
@@ -154,6 +153,7 @@ impl Run {
         let mut schedule =
             Schedule::draw_up_to(self.at_once, seed, self.faults, self.failover_faults(), &kinds);
         schedule.add_overloads(seed, self.overloads(), &kinds);
+        schedule.shape = self.extras.adapt(schedule.shape);
         schedule.progress_every = self.progress_every.get();
         let evidence = tempfile::Builder::new().prefix(&format!("anabranch-audit-{seed}-")).tempdir()?.keep();
         println!(
@@ -168,8 +168,9 @@ impl Run {
         let mut cluster = Cluster::start(&binary, schedule.shape, data.path(), &evidence, is_isolated)?;
         let tap = start_tap(&cluster, seed);
         let mix = if self.light { Mix::Light } else { Mix::Full };
-        let mut load = Load::start(cluster.access(self.python.clone())?, &evidence, seed, mix)?;
+        let mut load = Load::start(self.extras.access(&cluster)?, &evidence, seed, mix)?;
         load.slow_down(self.slowdown.get());
+        load.add_kafka()?;
         if self.overloads() > 0 {
             load.add_flooders();
         }

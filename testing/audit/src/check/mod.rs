@@ -4,6 +4,7 @@
 mod admin_tests;
 mod events;
 mod history;
+mod kafka;
 mod periods;
 mod readers;
 mod retention;
@@ -19,6 +20,7 @@ use std::fmt;
 use strum::VariantArray;
 
 use self::history::History;
+use self::kafka::KafkaRule;
 use crate::admin::{Period, Property};
 use crate::record::{Answer, Claimant, Fact, Request, Rule};
 
@@ -86,6 +88,7 @@ pub enum Promise {
     SaysWhatHappened(Claimant),
     WholeMeansWhole,
     AsDocumented(Rule),
+    Kafka(KafkaRule),
     WithinMemory,
     Progress,
 }
@@ -239,6 +242,7 @@ impl Verdict {
             | Fact::Opened { .. }
             | Fact::Stocked { .. }
             | Fact::Remained(_)
+            | Fact::Kafka(_)
             | Fact::Observed { .. }
             | Fact::Listed { .. }
             | Fact::Counted { .. }
@@ -254,6 +258,7 @@ pub fn judge(facts: &[Fact]) -> Verdict {
     retention::judge(facts, &mut verdict);
     settings::judge(facts, &mut verdict);
     periods::judge(facts, &mut verdict);
+    kafka::judge(facts, &mut verdict);
     let Some(history) = History::gather(facts) else {
         verdict.fail(Promise::Progress, || "the record has no final read, so nothing else was judged".into());
         return verdict;

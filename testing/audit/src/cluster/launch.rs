@@ -8,7 +8,7 @@ use std::process::Command;
 use anabranch_processes::{Process, wait_for};
 use anyhow::Result;
 
-use super::{BUDGET_BYTES, Clock, Cluster, Disk, Node, Role, Setup, Shape, Volume, node, succeed};
+use super::{BUDGET_BYTES, Clock, Cluster, Disk, Network, Node, Role, Setup, Shape, Volume, node, succeed};
 
 /// MinIO needs eight characters.
 const S3_KEY: &str = "dummy-key";
@@ -40,6 +40,7 @@ impl Cluster {
             logged_before: 0,
             disk,
             clock,
+            moved_from: None,
             may_stop: false,
             occurrences: Default::default(),
         });
@@ -71,8 +72,11 @@ impl Cluster {
     }
 
     /// Starts each of two dead log servers, with its disk and its name, on the other's machine and at its address.
+    /// Each is told where it has come from, as the runbook says.
     pub fn swap_log_servers(&mut self, one: usize, other: usize) -> Result<()> {
         self.nodes.swap(one, other);
+        self.nodes[one].moved_from = Some(Network::ip(other));
+        self.nodes[other].moved_from = Some(Network::ip(one));
         [one, other].into_iter().try_for_each(|place| self.relaunch(place))
     }
 
@@ -152,6 +156,9 @@ impl Cluster {
         let mut command = self.command(node, program);
         command.args(self.flags(node, role, index, name).split(' ')).args(self.security_flags(role));
         command.args(self.shape.setup.flag(role));
+        command
+            .args(self.nodes.get(node).and_then(|it| it.moved_from).map(|ip| format!("--moved-from={ip}")));
+        command.args(self.kafka_address(node).map(|address| format!("--kafka={address}")));
         if role == Role::FileStore && matches!(self.shape.setup, Setup::Folder | Setup::Volumes) {
             // No host uses it, and it must keep out of their folder.
             command.arg("--data-dir").arg(self.aside(name));
@@ -186,7 +193,8 @@ impl Cluster {
             role.word(),
             zone.unwrap_or_default()
         );
-        let (Shape { copies, marks_for_s, containers, .. }, scheme) = (self.shape, self.shape.scheme());
+        let (Shape { copies, marks_for_s, containers, threads, .. }, scheme) =
+            (self.shape, self.shape.scheme());
         match role {
             Role::Etcd => format!(
                 "{} --pre-vote=true --auto-compaction-retention=10m --listen-client-urls {scheme}://{address} \
@@ -206,7 +214,7 @@ impl Cluster {
                 let tier_after = if tiers { "2s" } else { "1h" };
                 format!(
                     "{member} --copies {copies} --long-term {storage} --memory 256MB --tier-after {tier_after} \
-                     --marks-for {marks_for_s}s --containers {containers} --threads {containers}"
+                     --marks-for {marks_for_s}s --containers {containers} --threads {threads}"
                 )
             }
         }

@@ -46,8 +46,11 @@ pub struct Shape {
     /// Below a fault's length on some clusters, so that retries outlive their marks.
     pub marks_for_s: u32,
     pub is_secure: bool,
-    /// Of each host, which has as many threads.
+    /// Of each host.
     pub containers: usize,
+    pub threads: usize,
+    /// Only where nodes have a network of their own.
+    pub serves_kafka: bool,
     pub setup: Setup,
 }
 
@@ -111,7 +114,8 @@ impl Shape {
         let containers = if rng.get_seed() % 5 < 2 { 2 } else { 1 };
         let setup = if rng.get_seed() % 7 < 4 { Setup::Zones } else { Setup::Usual };
         let (log_servers, copies) = [(3, 3), (3, 3), (4, 3), (5, 5)][rng.usize(..4)];
-        Self { hosts: rng.usize(3..=4), log_servers, copies, marks_for_s, is_secure, containers, setup }
+        let (hosts, threads, serves_kafka) = (rng.usize(3..=4), containers, false);
+        Self { hosts, log_servers, copies, marks_for_s, is_secure, containers, threads, serves_kafka, setup }
     }
 
     fn scheme(self) -> &'static str {
@@ -223,10 +227,21 @@ impl Cluster {
             hosts: of_hosts(0)?,
             http: of_hosts(1)?,
             python,
+            kafka: (0..self.nodes.len())
+                .filter_map(|it| self.kafka_address(it))
+                .map(|it| it.parse())
+                .collect::<Result<_, _>>()?,
+            kafka_python: None,
             command: Some(self.binary.clone()),
             ca,
             token_file,
         })
+    }
+
+    fn kafka_address(&self, node: usize) -> Option<String> {
+        let is_host = self.shape.places()[node].0 == Role::Host;
+        (is_host && self.shape.serves_kafka && self.network.is_some())
+            .then(|| format!("{}:9092", Network::ip(node)))
     }
 
     /// Where long-term storage keeps its objects.

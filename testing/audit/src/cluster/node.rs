@@ -1,6 +1,7 @@
 //! One process of the cluster. Any fault or healing may be applied to it in any state, so that faults can overlap.
 
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus};
 
@@ -48,6 +49,8 @@ pub struct Node {
     pub logged_before: usize,
     pub disk: Option<Disk>,
     pub clock: Option<Clock>,
+    /// Where it ran before its disk was moved.
+    pub moved_from: Option<Ipv4Addr>,
     /// Its disk has been full since it started, which is a fair reason to stop.
     pub may_stop: bool,
     /// Its counts of uncommon paths, when they were last read.
@@ -155,6 +158,7 @@ mod tests {
             logged_before: 0,
             disk: None,
             clock: None,
+            moved_from: None,
             may_stop: false,
             occurrences: BTreeMap::new(),
         };

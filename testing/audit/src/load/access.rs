@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anabranch_client::Address;
 
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub struct Access {
     #[arg(long, value_delimiter = ',')]
     pub hosts: Vec<Address>,
@@ -14,6 +14,12 @@ pub struct Access {
     /// A Python that has the package. Without this, no client uses it
     #[arg(long)]
     pub python: Option<PathBuf>,
+    /// Where hosts serve Kafka's protocol
+    #[arg(long, value_delimiter = ',', requires = "kafka_python")]
+    pub kafka: Vec<Address>,
+    /// A Python that has confluent-kafka. Without this, no client uses Kafka's protocol
+    #[arg(long, requires = "kafka")]
+    pub kafka_python: Option<PathBuf>,
     /// The `anabranch` program, for the clients that are scripts
     #[arg(skip)]
     pub command: Option<PathBuf>,

@@ -10,6 +10,7 @@ mod contracts;
 mod flood;
 mod http;
 mod intruders;
+mod kafka;
 mod late;
 mod onlooker;
 mod python;
@@ -35,6 +36,7 @@ use self::actor::{Actor, Shared, Temper};
 pub use self::applications::implied;
 use self::applications::{Claims, Interrupted, Job, Language, Namesakes, Renumberer, Script};
 pub use self::bank::{Bank, wall_clock};
+use self::kafka::KafkaActor;
 use self::writers::Pace;
 use crate::event::Topic;
 use crate::record::{Fact, Recorder};
@@ -181,6 +183,23 @@ impl Load {
         Ok(load)
     }
 
+    /// Adds Kafka's clients, if there is a way in for them.
+    pub fn add_kafka(&mut self) -> Result<()> {
+        if self.shared.access.kafka.is_empty() {
+            return Ok(());
+        }
+        finish_in_time("create the topics", kafka::create_topics(&self.shared))?;
+        for temper in [Temper::Patient, Temper::Mortal] {
+            self.producers.add(temper, KafkaActor::Producer);
+            self.producers.add(temper, KafkaActor::Transactor);
+            self.consumers.add(temper, KafkaActor::Copier);
+        }
+        self.producers.add(Temper::Patient, KafkaActor::Inspector { sent: 0, known: 0 });
+        self.consumers.add(Temper::Patient, KafkaActor::follower());
+        self.consumers.add(Temper::Patient, KafkaActor::Scaler);
+        Ok(())
+    }
+
     fn add_terminals(&mut self) {
         for temper in Temper::ALL {
             for topic in Topic::WRITTEN {
@@ -290,6 +309,7 @@ impl Load {
         self.shared.redelivery.stop();
         self.producers.stop()?;
         self.consumers.stop()?;
+        self.with_topics(LAST_LOOK, "read the topics", kafka::read_whole(&self.shared));
         read_whole(&self.shared, LAST_LOOK)
     }
 
@@ -346,8 +366,19 @@ impl Load {
         let have_expired =
             || self.mix != Mix::Full || self.shared.expired.lock().iter().all(|&expired| expired);
         self.require(|| Ok(Vec::from_iter((!have_expired()).then(|| "retention".into()))))?;
+        self.with_topics(STALLED_AFTER, "have the input topic copied", kafka::await_copiers(&self.shared));
         self.consumers.stop()?;
+        self.with_topics(STALLED_AFTER, "read the topics", kafka::read_whole(&self.shared));
         read_whole(&self.shared, STALLED_AFTER)
+    }
+
+    /// Does the work if Kafka's clients take part, and records its failure.
+    fn with_topics(&self, limit: Duration, what: &str, work: impl Future<Output = Result<(), Error>>) {
+        if !self.shared.access.kafka.is_empty()
+            && let Err(error) = finish_within(limit, what, work)
+        {
+            self.recorder().add(Fact::Stalled { what: format!("{error:#}") });
+        }
     }
 
     fn require(&self, mut lacking: impl FnMut() -> Result<Vec<String>>) -> Result<bool> {

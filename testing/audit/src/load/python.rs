@@ -9,7 +9,7 @@ use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
 
-use super::actor::{Actor, Life, Temper};
+use super::actor::{Actor, Life, Shared, Temper};
 use super::readers::open;
 use crate::event::{Author, EventId, Key, Topic};
 use crate::record::{Answer, Fact, ReaderId, Request};
@@ -48,20 +48,26 @@ impl Python {
         if let (Some(ca), Some(token)) = (&access.ca, life.shared.token()) {
             command.env("ANABRANCH_CA", ca).env("ANABRANCH_TOKEN", token.reveal());
         }
+        Self::spawn(command)
+    }
+
+    pub fn spawn(mut command: Command) -> Self {
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
         let mut child = command.spawn().expect("cannot run Python");
         let reports = BufReader::new(child.stdout.take().expect("it is piped")).lines();
         Self { child, reports }
     }
 
-    pub async fn hear<T: DeserializeOwned>(&mut self, life: &Life) -> Result<T> {
+    pub async fn hear<T: DeserializeOwned>(&mut self, shared: &Shared) -> Result<T> {
         let line = self.reports.next_line().await.ok().flatten().unwrap_or_default();
         serde_json::from_str(&line).map_err(|_| match serde_json::from_str(&line) {
             Ok(Raised::NotApplied { why }) => Error::Unavailable(why),
             Ok(Raised::Refused { why }) => Error::Invalid(why),
             Ok(Raised::Unknown { why }) => Error::Interrupted(why),
             Err(_) => {
-                life.record(Fact::Stalled { what: format!("Python ended by itself, or said {line:?}") });
+                shared
+                    .recorder
+                    .add(Fact::Stalled { what: format!("Python ended by itself, or said {line:?}") });
                 Error::Interrupted(line)
             }
         })
@@ -107,13 +113,13 @@ impl Actor for PythonWriter {
         let mut python = Python::start(life, "write", self.topic, Some(&format!("author-{}", self.author.0)));
         let mut next =
             EventId { author: self.author, number: self.saved.saturating_sub(life.rng.u32(..20)) + 1 };
-        python.hear::<()>(life).await?;
+        python.hear::<()>(&life.shared).await?;
         loop {
             let (began, events) = (life.now(), give(life, next, self.topic, None));
             let askings: Vec<_> = events.iter().map(|&(id, _)| life.ask(Request::Write(id))).collect();
             python.order(&events, false).await;
             // A flush that fails does not say of which event, so then they all stay unknown.
-            python.hear::<()>(life).await?;
+            python.hear::<()>(&life.shared).await?;
             askings.into_iter().try_for_each(|asking| asking.answer(Ok(()), |()| Answer::Done))?;
             next.number += events.len() as u32;
             self.saved = self.saved.max(next.number - 1);
@@ -136,7 +142,7 @@ impl Actor for PythonTransactor {
     async fn live(&mut self, life: &mut Life) -> Result<()> {
         let mut python = Python::start(life, "transact", self.topic, None);
         loop {
-            let (began, txn) = (life.now(), python.hear::<TxnId>(life).await?);
+            let (began, txn) = (life.now(), python.hear::<TxnId>(&life.shared).await?);
             life.shared.remember(txn);
             life.pause(20..200).await;
             let events = give(life, EventId::first_of(life.shared.new_author()), self.topic, Some(txn));
@@ -144,7 +150,7 @@ impl Actor for PythonTransactor {
             // The exception hides whether its abort got through. But a commit that nobody asked for is caught.
             let asking = life.ask(if mishap { Request::Abort(txn) } else { Request::Commit(txn) });
             python.order(&events, mishap).await;
-            let number = python.hear::<Option<CommitNumber>>(life).await;
+            let number = python.hear::<Option<CommitNumber>>(&life.shared).await;
             asking.answer(number, |number| number.map_or(Answer::Unknown, Answer::Committed))?;
             life.progressed(began);
         }
@@ -167,7 +173,7 @@ impl Actor for PythonWorker {
             Python::start(life, "work", self.input, Some(&self.output.name(&life.shared.prefix)));
         loop {
             let began = life.now();
-            let sources = recognize(life, &python.hear(life).await?);
+            let sources = recognize(life, &python.hear(&life.shared).await?);
             let mishap = life.temper != Temper::Patient && life.one_in(100);
             let ids = EventId::first_of(life.shared.new_author()).onwards();
             let mut events = Vec::new();
@@ -205,7 +211,7 @@ impl Actor for PythonReader {
         let mut python = Python::start(life, "read", topic, Some(&self.position));
         loop {
             let began = life.now();
-            let (shown, position) = python.hear(life).await?;
+            let (shown, position) = python.hear(&life.shared).await?;
             life.record(Fact::Glimpsed { reader, topic, events: recognize(life, &shown) });
             self.position = position;
             life.progressed(began);

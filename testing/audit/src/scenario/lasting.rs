@@ -200,11 +200,16 @@ pub fn interruptions(rig: &mut Rig) -> Result<()> {
 }
 
 /// The logs have begun on two servers. One of those is lost for good, and only then does the third first start.
+/// The keepers were only those two, so by design the logs wait until the operator declares it lost.
 pub fn late_log_server(rig: &mut Rig) -> Result<()> {
     let servers = rig.all(&[Role::LogServer]);
     let lost = servers[rig.rng.usize(..2)];
     rig.pass_ms(5000)?;
     rig.kill(&[lost])?;
     rig.start(&servers[2..])?;
+    rig.pass_ms(10_000)?;
+    rig.declare_lost(lost)?;
+    rig.progress()?;
+    rig.restart(&rig.owners())?;
     rig.progress()
 }

@@ -6,6 +6,7 @@ mod commands;
 mod commits;
 mod crowds;
 mod disks;
+mod etcd;
 mod hostile;
 mod identity;
 mod lasting;
@@ -31,6 +32,7 @@ use clap::ValueEnum;
 
 use self::rig::{Rig, Stalled};
 use crate::cluster::{self, Cluster, Setup, Shape, Volume};
+use crate::extras::Extras;
 use crate::load::{Load, Mix};
 use crate::storm::Storm;
 use crate::{check, record};
@@ -101,6 +103,8 @@ enum Scenario {
     RoughUpgrade,
     ExposedNodes,
     LostZones,
+    OldEtcdDisks,
+    ForkedEtcd,
 }
 
 use Scenario::*;
@@ -136,7 +140,7 @@ impl Scenario {
             NoController => (3, 3, Setup::NoTiering),
             PowerCuts | FailingDisks => (3, 3, Setup::Volumes),
             TotalPowerCuts => (3, 3, Setup::AllVolumes),
-            FiveCopies => (3, 5, Setup::Usual),
+            FiveCopies | OldEtcdDisks | ForkedEtcd => (3, 5, Setup::Usual),
             ManyHosts => (12, 7, Setup::Usual),
             S3 => (3, 3, Setup::S3),
             Minio => (3, 3, Setup::Minio),
@@ -158,7 +162,8 @@ impl Scenario {
             _ => (3, 3, Setup::Usual),
         };
         let copies = if self == FiveCopies { 5 } else { 3 };
-        Shape { hosts, log_servers, copies, marks_for_s: 3600, is_secure, containers: 1, setup }
+        let (marks_for_s, containers, threads, serves_kafka) = (3600, 1, 1, false);
+        Shape { hosts, log_servers, copies, marks_for_s, is_secure, containers, threads, serves_kafka, setup }
     }
 
     fn mix(self) -> Mix {
@@ -247,6 +252,8 @@ impl Scenario {
             ),
             ExposedNodes => builds::exposed(rig),
             LostZones => zones::lost(rig),
+            OldEtcdDisks => etcd::old_disks(rig),
+            ForkedEtcd => etcd::fork(rig),
         }
     }
 }
@@ -276,9 +283,8 @@ pub struct Scenarios {
     /// The `anabranch` program. By default, the one beside this one
     #[arg(long)]
     binary: Option<PathBuf>,
-    /// A Python that has the package. Without this, no client uses it
-    #[arg(long)]
-    python: Option<PathBuf>,
+    #[command(flatten)]
+    extras: Extras,
     /// An `anabranch` program whose protocol and formats all differ, for the scenario `other-build`
     #[arg(long)]
     other_build: Option<PathBuf>,
@@ -348,7 +354,7 @@ impl Scenarios {
                 );
                 let mut command = cluster::isolated(&program);
                 command.args(words.split(' ')).arg("--isolated").arg("--binary").arg(binary);
-                command.args(self.python.iter().map(|python| format!("--python={}", python.display())));
+                command.args(self.extras.flags());
                 command.args(self.other_build.iter().map(|it| format!("--other-build={}", it.display())));
                 command.args(self.next_build.iter().map(|it| format!("--next-build={}", it.display())));
                 running.push((scenario, words, Process::start(command)?));
@@ -375,9 +381,10 @@ impl Scenarios {
         println!("{title}: the record and the logs stay in {} unless it passes.", evidence.display());
 
         let (data, shape) = (tempfile::tempdir_in(&evidence)?, scenario.shape(security == Security::On));
-        let mut cluster = Cluster::start(binary, shape, data.path(), &evidence, true)?;
-        let load = Load::start(cluster.access(self.python.clone())?, &evidence, seed, scenario.mix())?;
+        let mut cluster = Cluster::start(binary, self.extras.adapt(shape), data.path(), &evidence, true)?;
+        let mut load = Load::start(self.extras.access(&cluster)?, &evidence, seed, scenario.mix())?;
         load.slow_down(self.slowdown.get());
+        load.add_kafka()?;
         let label = title.clone();
         let storm = Storm {
             label,

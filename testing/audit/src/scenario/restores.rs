@@ -40,7 +40,7 @@ impl Backup {
     }
 }
 
-fn put_the_newest_back(rig: &mut Rig, covers: Vec<Cover>) -> Result<()> {
+pub fn put_the_newest_back(rig: &mut Rig, covers: Vec<Cover>) -> Result<()> {
     rig.kill(&rig.everything())?;
     drop(covers);
     rig.start(&rig.everything())?;

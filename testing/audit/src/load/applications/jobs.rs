@@ -78,10 +78,10 @@ impl Job {
     async fn in_python(&self, life: &mut Life, input: &str, tag: &str) -> Result<(u64, Result<()>)> {
         let forgives = self.language == Language::ForgivingPython;
         let mut python = Python::start_on(life, "job", input, Some(&self.claims.name));
-        let events = python.hear::<u64>(life).await?;
+        let events = python.hear::<u64>(&life.shared).await?;
         life.pause(0..if forgives { 3000 } else { 1 }).await;
         let dawdle_s = if !forgives && life.one_in(3) { 6 } else { 0 };
         python.send(&json!({"tag": tag, "forgives": forgives, "dawdle_s": dawdle_s})).await;
-        Ok((events, python.hear::<()>(life).await))
+        Ok((events, python.hear::<()>(&life.shared).await))
     }
 }

@@ -1,0 +1,9 @@
+# Tests that the last independent check found to be wrong
+
+[The check](../final-check.md) was the first to run every scenario of the audit since logs have had keepers.
+
+| test | why it failed | change | as strict? |
+| --- | --- | --- | --- |
+| The audit's `moved-disks` | Two log servers changed machines without `--moved-from`, and waited, as S25 says that they must. | Each is given the flag, as the runbook says. | Yes. Its faults and its rules are the same, and the moved disks are still the only copies. |
+| The audit's `late-log-server` | Two of three servers were away at once, so the logs waited for the lost one. That is [by design](../bugs/1831-two-of-three-servers-are-not-enough.md), where 0.3.0 went on. | After 10 s the lost server is declared lost. Every owner is then restarted before the final read. | **Weaker on progress,** since the promise is. Stricter on loss. |
+| `test_an_unruly_application_books_each_transfer_whole_and_once` | [Bug 2370](../bugs/2370-unruly-test-needs-a-prompt-cluster.md): it took a documented exception for a failure. | That exception ends one life of the blocking stage, as a refusal does. | Yes. Every bad event must still become exactly one letter before the deadline. |
