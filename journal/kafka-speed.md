@@ -44,7 +44,7 @@ Reading sockets once a beat, as hosts do for native writers, was not built. It w
 
 ## Taking turns
 
-[kafka-bulk-turns.patch](unfinished/README.md) lets one count, fetch or Produce request of 128 KiB or more go on at a time, and yields to all small work first. It also cuts a partition's window from 1 MiB to 256 KiB. The two were not measured apart.
+[The listener](../crates/kafka/src/bulk.rs) lets one count, fetch or Produce request of 128 KiB or more go on at a time, and yields to all small work first. It also cuts a partition's window from 1 MiB to 256 KiB. The two were not measured apart.
 These ran in this order at load factor 1, on a quiet 32-core machine with files in memory, where a sync costs nothing. Every event was verified.
 
 | store | score | ack p50, p99, ms | commit p99, ms | read p99, ms |

@@ -13,4 +13,3 @@ These patches have not passed `make test`, and no test reads them. Take one up w
 | `zone-trace.patch` | Every process notes its syncs, uploads and counts ten times a second. Scripts run a workload so, print tables, and probe a disk | For measuring only. It was made on the build that first compressed objects. [Its runs](../zone-at-the-peak.md) are recorded |
 | `short-last-call.patch` | With `ZLEAD` set, transactions of a second send their output 250 ms early, so that most bypasses the log | A trial, on top of `zone-trace.patch`. It writes 40% less, in [eleven times the objects](../zone-at-the-peak.md#tried-one-second-transactions-that-bypass-the-log) |
 | `opening-many-streams.patch` | A client no longer goes through all its open streams for each one that it opens | It [created 100,000 streams in 6 s](../many-streams.md#figures), where a busy machine had taken 36 and 48. Only that benchmark has run it |
-| `kafka-bulk-turns.patch` | The Kafka listener runs one large step at a time, with all small work between two of them | It cut [the p99 of writes from 139 to 35 ms](../kafka-speed.md#taking-turns), with every event verified in two runs. No test has run on it, and it has none of its own |

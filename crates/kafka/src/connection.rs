@@ -75,6 +75,7 @@ async fn take_requests(
     loop {
         let limit = |key| if key == ApiKey::Produce as i16 { MAX_PRODUCE_BYTES } else { MAX_REQUEST_BYTES };
         let frame = read_frame(&session.broker, &mut reader, limit).await?;
+        session.broker.partitions.bulk().wait(frame.bytes.len()).await;
         let key = frame.header()?.key;
         let is_pipelined = key == ApiKey::Produce;
         let awaits_rebalance = matches!(key, ApiKey::JoinGroup | ApiKey::SyncGroup);

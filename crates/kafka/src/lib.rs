@@ -19,6 +19,7 @@ mod access;
 mod api;
 mod broker;
 mod brokers;
+mod bulk;
 mod cached;
 mod configs;
 mod connection;

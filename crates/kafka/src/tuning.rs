@@ -25,6 +25,8 @@ pub const PIPELINED_REQUESTS: usize = 128;
 pub const PRODUCER_WINDOW: usize = 5;
 /// With a full window of requests no larger than this, a producer's rate is set by the round trip, and not by the CPU.
 pub const LATENCY_BOUND_REQUEST_BYTES: usize = 128 << 10;
+/// Checking and copying this much takes as long as several small requests.
+pub const BULK_BYTES: usize = 128 << 10;
 /// Whatever a request asks for, it is kept no longer than this.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// Any client has given up by then, and a request that names thousands of topics could otherwise go on for much longer.
@@ -62,7 +64,7 @@ pub const ADDRESSES_USABLE_FOR: Duration = Duration::from_secs(10);
 pub const IDLE_PARTITION_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A partition's subscription may have this much on its way, at the least and at the most.
-pub const FOLLOW_WINDOW_BYTES: (usize, usize) = (32 << 10, 1 << 20);
+pub const FOLLOW_WINDOW_BYTES: (usize, usize) = (32 << 10, 256 << 10);
 /// A listener follows at least so many partitions, however little memory it has.
 pub const LEAST_FOLLOWED_PARTITIONS: usize = 1024;
 /// The most batches of one partition that are on their way to its container, and their size.

@@ -64,6 +64,7 @@ pub async fn fetch(
             (bytes, broker.memory.scans.take(2 * bytes + windows_bytes).await)
         }
     };
+    broker.partitions.bulk().wait(limit_bytes).await;
     let spent = Mutex::new(0);
     let reads =
         stream::iter(&mut wanted).for_each_concurrent(SCANS_AT_ONCE, |it| read(it, &spent, limit_bytes));

@@ -92,15 +92,21 @@ fn window_bytes(context: &Context) -> u32 {
 
 impl Follower {
     async fn follow(&mut self) -> Result<Infallible> {
+        let mut counted_bytes = 0;
         loop {
             self.step();
+            self.context.bulk.wait(std::mem::take(&mut counted_bytes)).await;
             let segment = self.counter.reached().place.segment;
             tokio::select! {
                 biased;
                 (segment, end) = &mut self.probe => self.note_probed(segment, end)?,
                 Some((probe, outcomes)) = self.flights.next() => self.note_answered(probe, outcomes)?,
                 saved = &mut self.loading => self.skip_to(saved),
-                counted = self.counter.next() => self.note_counted(segment, counted?),
+                counted = self.counter.next() => {
+                    let counted = counted?;
+                    counted_bytes = counted.iter().map(|it| it.batch.bytes().len()).sum();
+                    self.note_counted(segment, counted);
+                }
                 () = self.followed.nudge.notified() => {}
             }
         }

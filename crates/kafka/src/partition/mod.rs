@@ -32,6 +32,7 @@ pub use self::saved::CHECKPOINTS_STREAM;
 pub use self::saved::Saved;
 use self::saved::SavedCounts;
 use self::scan::KeptScan;
+use crate::bulk::BulkTurns;
 use crate::memory::Pool;
 use crate::topics::{Topic, Topics};
 use crate::tuning::*;
@@ -53,6 +54,7 @@ struct Context {
     saved: SavedCounts,
     topics: Arc<Topics>,
     kept_scans: Pool,
+    bulk: BulkTurns,
     memory_bytes: usize,
     partitions: AtomicUsize,
 }
@@ -97,9 +99,9 @@ struct Probes {
 impl Partitions {
     pub fn new(env: &Env, client: &Client, topics: Arc<Topics>, memory_bytes: usize) -> Self {
         let (saved, partitions) = (SavedCounts::new(client), AtomicUsize::new(0));
-        let kept_scans = Pool::new(memory_bytes / 8);
+        let (kept_scans, bulk) = (Pool::new(memory_bytes / 8), BulkTurns::default());
         let context =
-            Arc::new(Context { env: env.clone(), saved, topics, kept_scans, memory_bytes, partitions });
+            Arc::new(Context { env: env.clone(), saved, topics, kept_scans, bulk, memory_bytes, partitions });
         Self { context, entries: Mutex::default() }
     }
 
@@ -135,6 +137,10 @@ impl Partitions {
         let _follower = env.spawn(follower::run(self.context.clone(), followed.clone()));
         entries.insert(key, Entry { followed: followed.clone(), used_at: env.now(), _follower });
         followed
+    }
+
+    pub fn bulk(&self) -> &BulkTurns {
+        &self.context.bulk
     }
 
     pub fn drop_idle(&self) {

@@ -52,6 +52,27 @@ fn clients_that_stall_hold_up_no_small_request_and_lose_their_room_in_the_end() 
 }
 
 #[test]
+fn clients_that_stall_in_large_requests_keep_no_other_large_one_from_its_turn() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 1).await;
+        let large = |bytes| batch(None, [(0, vec![1; bytes].into())]);
+        site.produce(0, &[large(1 << 20)]).await;
+        let (mut sender, mut reader) = (site.connect_to_leader(0).await, site.connect_to_leader(0).await);
+        sender.send_frame(1 << 20, &[0, 0]).await.unwrap();
+        for _ in 0..20 {
+            reader.send(&fetch_request(TOPIC, 0, 0, 1 << 20), 12).await.unwrap();
+        }
+        let (mut other, began) = (site.connect_to_leader(0).await, world.elapsed());
+        for offset in 1..5 {
+            assert_eq!(other.produce(TOPIC, 0, large(300_000)).await.unwrap(), Ok(offset));
+            let fetched = other.fetch(&fetch_request(TOPIC, 0, offset, 1 << 20)).await.unwrap();
+            assert_eq!(fetched.unwrap().records.len(), 1);
+        }
+        assert!(world.elapsed() - began < SECOND);
+    });
+}
+
+#[test]
 fn requests_that_name_very_many_partitions_hold_up_no_ordinary_one_and_end_with_their_clients() {
     World::run(1, |world| async move {
         let (site, mut crowd) = (small_site(&world).await, Vec::new());

@@ -1,0 +1,76 @@
+//! Keeps large reads and writes from holding up small ones, with which they share a thread.
+//!
+//! A commit makes every partition ready at once, and a small batch passes through several tasks. It would wait for all of the
+//! commit in each. So one large step runs at a time, and all small work that is ready comes between two of them.
+//!
+//! A turn is given up before its step begins. So a step may wait for anything, such as a client, and holds up no other.
+
+use crate::tuning::BULK_BYTES;
+
+#[derive(Default)]
+pub struct BulkTurns(tokio::sync::Mutex<()>);
+
+impl BulkTurns {
+    /// Comes between any two steps of a task that each copy so many bytes.
+    pub async fn wait(&self, bytes: usize) {
+        if bytes >= BULK_BYTES {
+            let _first_in_line = self.0.lock().await;
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use anabranch_world::World;
+    use futures::future::join_all;
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    #[test]
+    fn small_work_waits_for_one_large_step_at_a_time_and_large_ones_go_in_turn() {
+        World::run(0, async |world| {
+            let (turns, steps) = (Arc::new(BulkTurns::default()), Arc::new(Mutex::new(Vec::new())));
+            let large = |number| {
+                let (turns, steps) = (turns.clone(), steps.clone());
+                world.env().spawn(async move {
+                    for _ in 0..3 {
+                        turns.wait(BULK_BYTES).await;
+                        steps.lock().push(number);
+                    }
+                })
+            };
+            let tasks = Vec::from_iter((0..50).map(large));
+            for _ in 0..7 {
+                turns.wait(BULK_BYTES - 1).await;
+                tokio::task::yield_now().await;
+            }
+            assert!(steps.lock().len() <= 7, "{:?}", steps.lock());
+            join_all(tasks).await;
+            let steps = steps.lock();
+            assert!(steps.chunks(50).all(|round| round == &steps[..50]), "{steps:?}");
+        });
+    }
+
+    #[test]
+    fn no_turn_is_kept_by_a_request_that_is_given_up_nor_lost_to_endless_small_work() {
+        World::run(0, async |world| {
+            let (turns, small_steps) = (BulkTurns::default(), Arc::new(AtomicUsize::new(0)));
+            let own = small_steps.clone();
+            let _small = world.env().spawn(async move {
+                while own.fetch_add(1, Relaxed) < 10_000 {
+                    tokio::task::yield_now().await;
+                }
+            });
+            let mut given_up = [(); 2].map(|()| Box::pin(turns.wait(BULK_BYTES)));
+            assert!(futures::poll!(join_all(&mut given_up)).is_pending());
+            tokio::join!(turns.wait(BULK_BYTES), async { drop(given_up) });
+            assert!(small_steps.load(Relaxed) < 10);
+        });
+    }
+}
