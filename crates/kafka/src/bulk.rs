@@ -5,16 +5,24 @@
 //!
 //! A turn is given up before its step begins. So a step may wait for anything, such as a client, and holds up no other.
 
-use crate::tuning::BULK_BYTES;
+use anabranch_platform::Env;
 
-#[derive(Default)]
-pub struct BulkTurns(tokio::sync::Mutex<()>);
+use crate::tuning::{BULK_BYTES, LONGEST_WAIT_FOR_TURN};
+
+pub struct BulkTurns {
+    env: Env,
+    line: tokio::sync::Mutex<()>,
+}
 
 impl BulkTurns {
+    pub fn new(env: &Env) -> Self {
+        Self { env: env.clone(), line: Default::default() }
+    }
+
     /// Comes between any two steps of a task that each copy so many bytes.
     pub async fn wait(&self, bytes: usize) {
         if bytes >= BULK_BYTES {
-            let _first_in_line = self.0.lock().await;
+            let _first_in_line = self.env.timeout(LONGEST_WAIT_FOR_TURN, self.line.lock()).await;
             tokio::task::yield_now().await;
         }
     }
@@ -35,7 +43,7 @@ mod tests {
     #[test]
     fn small_work_waits_for_one_large_step_at_a_time_and_large_ones_go_in_turn() {
         World::run(0, async |world| {
-            let (turns, steps) = (Arc::new(BulkTurns::default()), Arc::new(Mutex::new(Vec::new())));
+            let (turns, steps) = (Arc::new(BulkTurns::new(&world.env())), Arc::new(Mutex::new(Vec::new())));
             let large = |number| {
                 let (turns, steps) = (turns.clone(), steps.clone());
                 world.env().spawn(async move {
@@ -60,7 +68,7 @@ mod tests {
     #[test]
     fn no_turn_is_kept_by_a_request_that_is_given_up_nor_lost_to_endless_small_work() {
         World::run(0, async |world| {
-            let (turns, small_steps) = (BulkTurns::default(), Arc::new(AtomicUsize::new(0)));
+            let (turns, small_steps) = (BulkTurns::new(&world.env()), Arc::new(AtomicUsize::new(0)));
             let own = small_steps.clone();
             let _small = world.env().spawn(async move {
                 while own.fetch_add(1, Relaxed) < 10_000 {
@@ -71,6 +79,15 @@ mod tests {
             assert!(futures::poll!(join_all(&mut given_up)).is_pending());
             tokio::join!(turns.wait(BULK_BYTES), async { drop(given_up) });
             assert!(small_steps.load(Relaxed) < 10);
+        });
+    }
+
+    #[test]
+    fn a_step_goes_ahead_if_the_line_moves_too_slowly() {
+        World::run(0, async |world| {
+            let turns = BulkTurns::new(&world.env());
+            let _ahead = turns.line.lock().await;
+            assert!(world.env().timeout(2 * LONGEST_WAIT_FOR_TURN, turns.wait(BULK_BYTES)).await.is_some());
         });
     }
 }

@@ -27,6 +27,8 @@ pub const PRODUCER_WINDOW: usize = 5;
 pub const LATENCY_BOUND_REQUEST_BYTES: usize = 128 << 10;
 /// Checking and copying this much takes as long as several small requests.
 pub const BULK_BYTES: usize = 128 << 10;
+/// On a thread that is short of CPU, small requests never let up, and large steps would fall ever further behind.
+pub const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_millis(30);
 /// Whatever a request asks for, it is kept no longer than this.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// Any client has given up by then, and a request that names thousands of topics could otherwise go on for much longer.

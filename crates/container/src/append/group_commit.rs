@@ -1,8 +1,9 @@
 //! How long a container's open batch waits for company.
 //!
 //! Each write to the log costs the cluster as much as a few dozen appends, so a busy container writes on a beat. It
-//! writes on the half beat too for the controller, and at once for a caller that has the log to itself, or if the
-//! batch is full and others are waiting for it to go, or if a Kafka producer can send no more until it has gone.
+//! writes on the half beat too for the controller, and for Kafka's clients, which have few requests in flight. It writes at
+//! once for a caller that has the log to itself, or if the batch is full and others are waiting for it to go, or if a Kafka
+//! producer can send no more until it has gone.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -406,7 +406,7 @@ impl Core {
             }
             self.machine.barrier_at(SpaceClass::Data)
         };
-        self.gathering.add(false);
+        self.gathering.add(matches!(append.source, Source::Chained(it) if it.txn.is_none()));
         self.gathering.is_urgent |= matches!(append.source, Source::Chained(it) if it.is_urgent);
         self.answer_at(lsn, &append, slot, outcome);
         stored_bytes

@@ -122,24 +122,30 @@ async fn await_records(wanted: &[Outcome<Wanted>], least_bytes: usize) {
     }
 }
 
-/// The first batch of a reply may pass the limits, or a large one would stop its consumer for ever.
+/// Partitions get their shares of a reply in the order asked, which clients rotate. A scan sets its share aside, or cached
+/// partitions could keep overtaking it. The first batch may pass the limits, or a large one would stop its consumer for ever.
 async fn read(wanted: &mut Outcome<Wanted>, spent: &Mutex<usize>, total_bytes: usize) {
     let Ok(Wanted { followed, offset, limit_bytes, batches, .. }) = wanted else { return };
+    let (earlier_bytes, mut own_bytes) = (*spent.lock(), 0);
     // A scan would probably find nothing that fits.
-    if *spent.lock() > total_bytes - total_bytes / 16 && followed.cached_bytes(*offset).is_none() {
+    if earlier_bytes > total_bytes - total_bytes / 16 && followed.cached_bytes(*offset).is_none() {
         return;
     }
-    let mut own_bytes = 0;
+    let share = total_bytes.saturating_sub(earlier_bytes).min(*limit_bytes).max(1);
+    *spent.lock() += share;
     let read = followed.read(*offset, |batch| {
-        let (mut spent, bytes) = (spent.lock(), batch.bytes().len());
-        let fits = *spent == 0 || (own_bytes + bytes <= *limit_bytes && *spent + bytes <= total_bytes);
+        let bytes = batch.bytes().len();
+        let fits = earlier_bytes + own_bytes == 0 || own_bytes + bytes <= share;
         if fits {
-            (*spent, own_bytes) = (*spent + bytes, own_bytes + bytes);
+            own_bytes += bytes;
             batches.push(batch.bytes().clone());
         }
         fits
     });
-    if let Err(error) = read.await
+    let read = read.await;
+    *spent.lock() += own_bytes;
+    *spent.lock() -= share;
+    if let Err(error) = read
         && batches.is_empty()
     {
         *wanted = Err(error.into());

@@ -99,7 +99,7 @@ struct Probes {
 impl Partitions {
     pub fn new(env: &Env, client: &Client, topics: Arc<Topics>, memory_bytes: usize) -> Self {
         let (saved, partitions) = (SavedCounts::new(client), AtomicUsize::new(0));
-        let (kept_scans, bulk) = (Pool::new(memory_bytes / 8), BulkTurns::default());
+        let (kept_scans, bulk) = (Pool::new(memory_bytes / 8), BulkTurns::new(env));
         let context =
             Arc::new(Context { env: env.clone(), saved, topics, kept_scans, bulk, memory_bytes, partitions });
         Self { context, entries: Mutex::default() }

@@ -73,6 +73,23 @@ fn clients_that_stall_in_large_requests_keep_no_other_large_one_from_its_turn() 
 }
 
 #[test]
+fn a_partition_that_has_left_the_cache_is_not_crowded_out_of_a_fetch_by_later_ones() {
+    World::run(1, |world| async move {
+        let tuning = Tuning { hosts: 1, kafka_memory_bytes: Some(LITTLE_MEMORY), ..Tuning::default() };
+        let site = Site::tuned(&world, tuning, 2).await;
+        let batches = vec![batch(None, [(0, vec![1; 50_000].into())]); 40];
+        site.produce(0, &batches).await;
+        site.produce(1, &batches[..4]).await;
+        let mut request = fetch_request(TOPIC, 0, 0, 160_000).with_max_bytes(160_000);
+        let cached = request.topics[0].partitions[0].clone().with_partition(1);
+        request.topics[0].partitions.push(cached);
+        let response = site.connect_to_leader(0).await.call(&request, 12).await.unwrap();
+        let partitions = response.responses[0].partitions.iter();
+        assert_eq!(Vec::from_iter(partitions.map(|it| it.records.as_ref().unwrap().len() / 50_000)), [3, 0]);
+    });
+}
+
+#[test]
 fn requests_that_name_very_many_partitions_hold_up_no_ordinary_one_and_end_with_their_clients() {
     World::run(1, |world| async move {
         let (site, mut crowd) = (small_site(&world).await, Vec::new());

@@ -168,6 +168,25 @@ fn a_producer_whose_window_is_full_does_not_wait_for_the_beat() {
 }
 
 #[test]
+fn producers_with_one_request_in_flight_wait_only_for_the_half_beat() {
+    World::run(1, |world| async move {
+        let mut tuning = Tuning::default();
+        tuning.host.gather = Duration::from_millis(100);
+        let site = Site::tuned(&world, tuning, 1).await;
+        site.produce(0, &[numbered(9, 0..1)]).await;
+        let (leader, began) = (site.leader(0).await, world.elapsed());
+        let send_in_turn = async |producer| {
+            let mut connection = site.connect(&leader).await;
+            for number in 0..40 {
+                connection.produce(TOPIC, 0, numbered(producer, number..number + 1)).await.unwrap().unwrap();
+            }
+        };
+        futures::future::join_all((0..8).map(send_in_turn)).await;
+        assert!(world.elapsed() - began < 3 * SECOND, "{:?}", world.elapsed() - began);
+    });
+}
+
+#[test]
 fn producers_and_consumers_go_on_without_a_controller() {
     World::run(1, |world| async move {
         let site = Site::start(&world, 1).await;
