@@ -1,16 +1,26 @@
-# Bug 2180: librdkafka could not send a transaction's offsets just after a host's restart
-
-It is open, and its cause is not known. The client is told, and may abort and try again.
+# Bug 2180: librdkafka's producer hung in `send_offsets_to_transaction` after a host's restart
 
 ## How it showed
 
-`test_confluent_kafka_copies_exactly_once_through_faults` failed in its one run on a debug build of 9f48b3b0, on a busy machine. After 100 s, `send_offsets_to_transaction` raised `_TRANSPORT`, and librdkafka failed the transaction. The test takes only errors that can be retried, so it did not check the output.
-The group's coordinator had been killed a second before. It took the producer's new connection, and closed it 9 ms later.
+`test_confluent_kafka_copies_exactly_once_through_faults` failed once with `_TRANSPORT`, which aborts the transaction. That was only the end of it. With each call timed, three runs of 150 s under the same faults all had calls that took from 53 to 125 s.
+librdkafka gives up at the first error after a minute.
 
-## What to suspect
+## Cause
 
-- [The fix of bug 2080](2080-late-commit-after-a-thaw.md) closes a connection that is older than the tenure, which includes the one whose request has begun that tenure.
-- librdkafka retries such an error until the call's time is up, so the call may have been failing for much longer. With a coordinator that moves every few seconds, each try can meet a new tenure.
-- TxnOffsetCommit now [waits for the controller](../kafka-offsets.md) for up to 2 s, which is also this client's `socket.timeout.ms`.
+A listener dropped a dead host from its Metadata replies within 150 ms. librdkafka then discards its handle of that broker, but keeps it as the group's coordinator, and waits for it to connect.
+Only a change in some other connection ends the wait, so a healthy cluster never does. This is [librdkafka's issue 5511](https://github.com/confluentinc/librdkafka/issues/5511). Kafka lists a crashed broker for about 9 s, which mostly hides it.
 
-Run it with librdkafka's `debug=eos,protocol`.
+The first guess was a livelock with [the closing of old connections](2080-late-commit-after-a-thaw.md). The client's log showed that it sent nothing at all during the wait.
+
+## Fix
+
+A listener that has gone stays listed for a minute, and leads nothing. The producer fails to reach it, and asks for the next coordinator.
+Only replies about named topics list it. Administrators' clients ask for none, and then call every broker that is listed.
+
+## Test
+
+`a_dead_broker_leads_nothing_but_stays_listed_beside_topics_for_a_minute`, and the test above.
+
+## What is left
+
+A producer can still hang if the coordinator is away for over a minute, and the producer sends no offsets in that minute. So can one that asks a listener which started while the coordinator was away.

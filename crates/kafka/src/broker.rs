@@ -158,6 +158,8 @@ impl Broker {
     }
 
     async fn take_up_shards(self: Arc<Self>) {
+        // So it can list one that departs before any client has asked.
+        self.brokers.recent().await.ok();
         loop {
             self.env.sleep_roughly(self.settings.upkeep_interval).await;
             self.coordinators.keep_up().await;

@@ -18,7 +18,7 @@ use kafka_protocol::protocol::StrBytes;
 
 use crate::Settings;
 use crate::cached::Cached;
-use crate::tuning::{ADDRESSES_USABLE_FOR, REFRESH_PATIENCE};
+use crate::tuning::{ADDRESSES_USABLE_FOR, DEPARTED_LISTED_FOR, REFRESH_PATIENCE};
 
 /// A listener, as Kafka's clients know it.
 #[derive(Clone, Debug)]
@@ -46,6 +46,8 @@ pub struct Brokers {
     pub nodes: Vec<Node>,
     pub own: BrokerId,
     owners: BTreeMap<ContainerId, BrokerId>,
+    /// With when each was first missed.
+    departed: BTreeMap<BrokerId, (Instant, Node)>,
     routes_version: u64,
     /// What each host has said of its listener, and when.
     answers: BTreeMap<Address, (Instant, Option<Address>)>,
@@ -79,7 +81,20 @@ impl Brokers {
         }
         nodes.sort_by_key(|node| node.id);
         nodes.extend(nodes.is_empty().then(|| own.clone()));
-        Ok(Self { nodes, own: own.id, owners, routes_version: routes.version, answers })
+        let mut departed = last.as_ref().map(|last| last.departed.clone()).unwrap_or_default();
+        departed.retain(|_, (since, _)| now < *since + DEPARTED_LISTED_FOR);
+        let listed = last.as_ref().map_or(std::slice::from_ref(&own), |last| &last.nodes);
+        departed.extend(listed.iter().map(|node| (node.id, (now, node.clone()))));
+        departed.retain(|id, _| nodes.iter().all(|node| node.id != *id));
+        Ok(Self { nodes, own: own.id, owners, departed, routes_version: routes.version, answers })
+    }
+
+    /// Those that were up a short while ago, and lead nothing now.
+    ///
+    /// librdkafka discards a broker that is no longer listed. If that was a group's coordinator, its producer then waits for
+    /// it without end. While it is listed, the producer fails to reach it, and asks for the next coordinator.
+    pub fn departed(&self) -> impl Iterator<Item = &Node> {
+        self.departed.values().map(|(_, node)| node)
     }
 
     pub fn leader(&self, map: &StreamMap, partition: Partition) -> BrokerId {

@@ -62,6 +62,8 @@ pub const SHORTEST_REFRESH_INTERVAL: Duration = Duration::from_millis(4);
 pub const REFRESH_PATIENCE: Duration = Duration::from_millis(500);
 /// A host can restart with another Kafka address, too quickly for the routes to change.
 pub const ADDRESSES_USABLE_FOR: Duration = Duration::from_secs(10);
+/// Long enough for a restart, and for a producer's next transaction. See [`Brokers::departed`](crate::brokers::Brokers::departed).
+pub const DEPARTED_LISTED_FOR: Duration = Duration::from_secs(60);
 /// A topic or a partition that no client has named for so long is dropped from memory.
 pub const IDLE_PARTITION_TIMEOUT: Duration = Duration::from_secs(300);
 

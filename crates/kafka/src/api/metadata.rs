@@ -40,6 +40,8 @@ pub async fn metadata(
     // In the first version, an empty list means all.
     let asked = request.topics.filter(|topics| version > 0 || !topics.is_empty());
     let may_create = asked.is_some() && request.allow_auto_topic_creation;
+    // An administrator's client asks for no topic or for all, and then calls every broker that is listed.
+    let lists_departed = asked.as_ref().is_some_and(|topics| !topics.is_empty());
     let names: BTreeSet<_> = match asked {
         Some(topics) => topics.into_iter().filter_map(|topic| topic.name).collect(),
         None => {
@@ -54,12 +56,13 @@ pub async fn metadata(
     let entries =
         topics.iter().map(|(_, it)| 1 + it.as_ref().map_or(0, |it| it.description.partitions() as usize));
     let (brokers, entries) = (brokers?, entries.sum::<usize>());
-    let room = broker.memory.replies.take_unless_small((brokers.nodes.len() + entries) * ENTRY_BYTES).await;
+    let nodes = Vec::from_iter(brokers.nodes.iter().chain(brokers.departed().filter(|_| lists_departed)));
+    let room = broker.memory.replies.take_unless_small((nodes.len() + entries) * ENTRY_BYTES).await;
     let list = |Node { id, host, port }| {
         MetadataResponseBroker::default().with_node_id(id).with_host(host).with_port(port)
     };
     let response = MetadataResponse::default()
-        .with_brokers(brokers.nodes.iter().cloned().map(list).collect())
+        .with_brokers(nodes.into_iter().cloned().map(list).collect())
         .with_cluster_id(Some(broker.client.cluster().to_string().into()))
         // Any of them takes administrative calls.
         .with_controller_id(brokers.nodes[0].id)

@@ -337,3 +337,27 @@ fn what_is_listed_but_not_served_gets_its_error_in_every_version() {
         assert_eq!(connection.authenticate("PLAIN", String::new()).await.unwrap(), Err(IllegalSaslState));
     });
 }
+
+/// librdkafka's producer would wait without end for a coordinator that is no longer listed.
+#[test]
+fn a_dead_broker_leads_nothing_but_stays_listed_beside_topics_for_a_minute() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 8).await;
+        world.sleep(SECOND).await;
+        let dead = &site.cluster.seeds[0];
+        site.rig.deployment.cluster.process(dead.host()).crash();
+        for (wait, is_listed) in [(10 * SECOND, true), (40 * SECOND, true), (30 * SECOND, false)] {
+            world.sleep(wait).await;
+            let mut connection = site.connect(&site.cluster.seeds[1]).await;
+            let response = connection.call(&metadata(TOPIC), 9).await.unwrap();
+            let listed = response.brokers.iter().find(|it| *it.host == *dead.host()).map(|it| it.node_id);
+            let mut in_use = response.topics[0].partitions.iter().map(|it| it.leader_id);
+            assert!(in_use.all(|it| Some(it) != listed) && Some(response.controller_id) != listed);
+            assert_eq!((listed.is_some(), response.brokers.len()), (is_listed, 2 + usize::from(is_listed)));
+            for topics in [None, Some(Vec::new())] {
+                let response = connection.call(&MetadataRequest::default().with_topics(topics), 9).await;
+                assert_eq!(response.unwrap().brokers.len(), 2);
+            }
+        }
+    });
+}
