@@ -21,4 +21,4 @@ A shard without rows closes none, so a new cluster's clients do not reconnect.
 
 ## What is left
 
-A late DeleteGroups, OffsetDelete, LeaveGroup or InitProducerId can still take effect after a thaw.
+[Bug 2460](2460-late-kafka-requests.md) has the other requests that could come late.

@@ -73,8 +73,8 @@ pub struct Caller(Option<Arc<Bearer>>);
 /// As much of a caller as decides whose transactional ids it may use. It can be stored, and sent to another listener.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Actor {
-    client: Option<ClientName>,
-    is_admin: bool,
+    pub client: Option<ClientName>,
+    pub is_admin: bool,
 }
 
 impl Actor {

@@ -31,7 +31,7 @@ use kafka_protocol::messages::{
 use super::{Answer, Budget, Call};
 use crate::access::Caller;
 use crate::coordinators::{Change, Shard};
-use crate::failure::{Failure, OLD_CONNECTION, Outcome, error_fields};
+use crate::failure::{Failure, Outcome, close_if_late, error_fields};
 use crate::groups::{self, Committed, Group, Identity, OffsetKey, hooks};
 use crate::request::Close;
 use crate::topics::{Age, Topic};
@@ -102,7 +102,7 @@ impl NewOffsets {
         if changes.iter().map(Change::bytes).sum::<usize>() > MAX_SHARD_APPEND_BYTES {
             return Err(Failure::new(Code::InvalidCommitOffsetSize, "it commits too much at once"));
         }
-        groups::require_room(shard, &self.caller, growth).map(|()| changes)
+        shard.require_share(&self.caller.actor(), growth).map(|()| changes)
     }
 }
 
@@ -130,7 +130,7 @@ pub async fn commit(call: Call, request: OffsetCommitRequest) -> Result<Answer<O
             call.broker.coordinators.await_earlier_cuts(&shard).await?;
         }
         let turn = shard.lock(&name).await;
-        groups::require_access(&shard, &name, &call.caller)?;
+        let counted = groups::require_access(&shard, &name, &call.caller).await?;
         let identity = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
         let (generation, now) = (request.generation_id_or_member_epoch, call.broker.env.now());
         let admitted = groups::inspect(&shard, &name, |group| group.admit_commit(&identity, generation, now));
@@ -144,13 +144,11 @@ pub async fn commit(call: Call, request: OffsetCommitRequest) -> Result<Answer<O
             Some(row) => turn.write([vec![row], changes].concat()).left_future(),
             None => shard.write(changes).right_future(),
         };
-        drop(turn);
+        drop((counted, turn));
         written.await
     };
     let (stored, mut outcomes) = (store.await, outcomes.into_iter());
-    if stored.as_ref().is_err_and(|failure| failure.code == OLD_CONNECTION) {
-        return Err("its request may be a late copy".into());
-    }
+    close_if_late(&stored)?;
     let mut answer = |index| {
         let outcome = stored.clone().and(outcomes.next().expect("each partition has one"));
         OffsetCommitResponsePartition::default()
@@ -315,7 +313,9 @@ pub async fn delete(call: Call, request: OffsetDeleteRequest) -> Result<Answer<O
         shard.require_room(0)?;
         let turn = shard.lock(&name).await;
         shard.confirm().await?;
-        call.caller.require_owner(&groups::owner(&shard, &name).ok_or_else(groups::not_found)?)?;
+        groups::require_use(&shard, &name, &call.caller)?;
+        groups::owner(&shard, &name).ok_or_else(groups::not_found)?;
+        shard.require_new_connection(call.connection)?;
         let subscribed = groups::inspect(&shard, &name, |group| subscriptions(group));
         let subscribed =
             subscribed.ok_or_else(|| Failure::new(Code::NonEmptyGroup, "the group has members"))?;
@@ -339,7 +339,9 @@ pub async fn delete(call: Call, request: OffsetDeleteRequest) -> Result<Answer<O
         }
         turn.write_in_parts(changes).await
     };
-    let response = OffsetDeleteResponse::default().with_error_code(error_fields(&delete_all.await).0);
+    let deleted = delete_all.await;
+    close_if_late(&deleted)?;
+    let response = OffsetDeleteResponse::default().with_error_code(error_fields(&deleted).0);
     Ok(Answer(if response.error_code == 0 { response.with_topics(topics) } else { response }, None))
 }
 

@@ -12,7 +12,7 @@ use kafka_protocol::messages::{
 };
 
 use super::{Answer, Call};
-use crate::failure::{Failure, Outcome, error_fields};
+use crate::failure::{Failure, Outcome, close_if_late, error_fields};
 use crate::groups::{self, Admission, Assigned, Identity, Join, Joined, Live, StoredMember};
 use crate::request::Close;
 use crate::tuning::{MAX_ID_BYTES, MAX_PROTOCOLS, MEMORY_BYTES_PER_ROW, SESSION_TIMEOUTS};
@@ -26,6 +26,7 @@ const BATCHED: i16 = 3;
 pub async fn join(call: Call, request: JoinGroupRequest) -> Result<Answer<JoinGroupResponse>, Close> {
     let (broker, version, mut id) = (call.broker.clone(), call.version, request.member_id.to_string());
     let joined = try_to_join(call, request, &mut id).await;
+    close_if_late(&joined)?;
     let response =
         JoinGroupResponse::default().with_error_code(error_fields(&joined).0).with_member_id(id.into());
     let Ok(Joined { generation, protocol_type, protocol, leader, skips_assignment, members }) = joined else {
@@ -54,11 +55,15 @@ async fn try_to_join(call: Call, request: JoinGroupRequest, id: &mut String) -> 
     let join = parse_join(&call, request)?;
     let admit = async {
         let _turn = shard.lock(&name).await;
-        groups::require_access(&shard, &name, &caller)?;
+        let _counted = groups::require_access(&shard, &name, &caller).await?;
+        // It takes the place of whichever member has that instance's id by now.
+        if join.member.id.is_empty() && join.member.instance.is_some() {
+            shard.require_new_connection(call.connection)?;
+        }
         let (is_new, growth) =
             groups::inspect(&shard, &name, |it| (it.is_new(&join.member), it.growth(&join.member)));
         // A member is kept once in its group, and once in the tables.
-        groups::require_room(&shard, &caller, 2 * growth)?;
+        shard.require_share(&caller.actor(), 2 * growth)?;
         if is_new && join.member.id.is_empty() {
             let held = || 1 + groups::held_by(&shard, caller.name()).1;
             let over = |failure: Failure| failure.with_code(Code::GroupMaxSizeReached);
@@ -141,14 +146,14 @@ pub async fn sync(call: Call, request: SyncGroupRequest) -> Result<Answer<SyncGr
 async fn try_to_sync(call: Call, request: SyncGroupRequest) -> Outcome<Assigned> {
     let (name, id) = (request.group_id.to_string(), request.member_id.to_string());
     let shard = groups::shard_of(&call.broker, &name).await?;
-    call.caller.require_owner(&groups::owner(&shard, &name).flatten())?;
+    groups::require_use(&shard, &name, &call.caller)?;
     let assignments = request.assignments.iter();
     let assignments = Vec::from_iter(
         assignments.map(|it| (it.member_id.to_string(), Bytes::copy_from_slice(&it.assignment))),
     );
     let present = groups::inspect(&shard, &name, |it| it.members().map(|it| it.assignment.len()).sum());
     let growth = assignments.iter().map(|(_, it)| it.len()).sum::<usize>().saturating_sub(present);
-    groups::require_room(&shard, &call.caller, 2 * growth)?;
+    shard.require_share(&call.caller.actor(), 2 * growth)?;
     let (live, waiting) = Live::enter(&call.broker, &shard, &name, |group| {
         let identity = Identity { id: &id, instance: request.group_instance_id.as_deref() };
         group.require_generation(&identity, request.generation_id)?;
@@ -169,7 +174,7 @@ pub async fn heartbeat(call: Call, request: HeartbeatRequest) -> Result<Answer<H
     let identity = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
     let beat = async {
         let shard = groups::shard_of(&call.broker, name).await?;
-        call.caller.require_owner(&groups::owner(&shard, name).flatten())?;
+        groups::require_use(&shard, name, &call.caller)?;
         let outcome = groups::inspect(&shard, name, |it| it.heartbeat(&identity, request.generation_id, now));
         groups::vouch(&shard, outcome).await
     };
@@ -182,7 +187,10 @@ pub async fn leave(call: Call, request: LeaveGroupRequest) -> Result<Answer<Leav
     let (name, members) = (&request.group_id, if is_batched { request.members } else { only() });
     let leave_all = async {
         let (shard, now) = (groups::shard_of(&call.broker, name).await?, call.broker.env.now());
-        call.caller.require_owner(&groups::owner(&shard, name).flatten())?;
+        groups::require_use(&shard, name, &call.caller)?;
+        if members.iter().any(|it| it.member_id.is_empty() && it.group_instance_id.is_some()) {
+            shard.require_new_connection(call.connection)?;
+        }
         shard.require_room(0)?;
         let (live, (outcomes, stored)) = Live::enter(&call.broker, &shard, name, |group| {
             let identities = members
@@ -199,6 +207,7 @@ pub async fn leave(call: Call, request: LeaveGroupRequest) -> Result<Answer<Leav
         Ok(outcomes)
     };
     let (outcomes, response) = (leave_all.await, LeaveGroupResponse::default());
+    close_if_late(&outcomes)?;
     if !is_batched {
         let outcome = outcomes.and_then(|mut outcomes| outcomes.remove(0));
         return Ok(Answer(response.with_error_code(error_fields(&outcome).0), None));

@@ -55,7 +55,8 @@ pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> R
     let terms =
         Terms { deadline: broker.env.now() + wait_of(timeout_ms).max(CALL_DEADLINE), fills_window, room };
     let (caller, may_add) = (&session.caller, header.version >= ADDS_PARTITIONS);
-    let mut writes = transactional_id.map(|id| Writes::new(&id, caller, may_add, fills_window));
+    // A caller that may not write is refused for each topic.
+    let mut writes = transactional_id.and_then(|id| Writes::new(&id, caller, may_add, fills_window).ok());
     let mut topics = Vec::new();
     for data in topic_data {
         let topic = match acks {

@@ -11,7 +11,7 @@ use kafka_protocol::messages::{TxnOffsetCommitRequest, TxnOffsetCommitResponse};
 use super::group_offsets::{NewOffsets, look_up};
 use super::transactions::code_of;
 use super::{Answer, Call};
-use crate::coordinators::Change;
+use crate::coordinators::{Change, Shard};
 use crate::failure::{Failure, Outcome, error_fields};
 use crate::groups;
 use crate::groups::hooks::{self, SentOffsets};
@@ -61,11 +61,8 @@ pub async fn commit(
 async fn store(call: &Call, request: &TxnOffsetCommitRequest, offsets: &NewOffsets) -> Outcome<()> {
     let (broker, group) = (&*call.broker, request.group_id.as_str());
     let (shard, place) = (groups::shard_of(broker, group).await?, broker.coordinators.place_of(group).await?);
-    if call.version < ADDS_GROUP {
-        shard.require_new_connection(call.connection)?;
-    }
     let enlist = Enlist {
-        claim: Claim::new(&call.caller, request.producer_id.0, request.producer_epoch),
+        claim: Claim::new(&call.caller, request.producer_id.0, request.producer_epoch)?,
         may_add: call.version >= ADDS_GROUP,
         partitions: Vec::new(),
         shard: Some((place.number.index(), place.segment)),
@@ -74,7 +71,7 @@ async fn store(call: &Call, request: &TxnOffsetCommitRequest, offsets: &NewOffse
 
     let key = (group.to_owned(), request.transactional_id.to_string());
     let (own_turn, groups_turn) = (hooks::lock(&shard, &key).await, shard.lock(group).await);
-    groups::require_access(&shard, group, &call.caller)?;
+    let counted = groups::require_access(&shard, group, &call.caller).await?;
     let (member, generation) = (request.member_id.to_string(), request.generation_id_or_member_epoch);
     if (!member.is_empty() || generation >= 0)
         && let Err(failure) =
@@ -90,15 +87,14 @@ async fn store(call: &Call, request: &TxnOffsetCommitRequest, offsets: &NewOffse
         member,
         pending: offsets.partitions(),
     };
+    // A late copy would move the offsets back. In the newer protocol, its epoch shows one from an earlier transaction.
+    if call.version < ADDS_GROUP
+        || shard.tables().sent_offsets.get(&key).is_some_and(|old| old.txn == row.txn)
+    {
+        shard.require_new_connection(call.connection)?;
+        require_latest(&shard, &key, row.connection)?;
+    }
     match shard.tables().sent_offsets.get(&key) {
-        // It may be a late copy from an earlier transaction, which would move the offsets back.
-        Some(old)
-            if old.connection.0 == broker.run
-                && old.connection.1 > call.connection
-                && call.version < ADDS_GROUP =>
-        {
-            return Err(Failure::old_connection());
-        }
         Some(old) if old.txn > row.txn => return Err(ending()),
         Some(old) if old.txn == row.txn => row.pending.extend(old.pending.iter().cloned()),
         _ => {}
@@ -113,7 +109,7 @@ async fn store(call: &Call, request: &TxnOffsetCommitRequest, offsets: &NewOffse
     }
     let first_row = groups::first_row(&shard, group, &call.caller).map(|row| groups_turn.write(vec![row]));
     let noted = own_turn.write(vec![Change::put(&key, &row)]);
-    drop((first_row, groups_turn, own_turn));
+    drop((first_row, counted, groups_turn, own_turn));
     noted.await?;
 
     let (now, link) = (broker.env.wall_clock(), broker.env.random().max(1));
@@ -126,6 +122,19 @@ async fn store(call: &Call, request: &TxnOffsetCommitRequest, offsets: &NewOffse
             mark if mark.sealed => return Err(ending()),
             mark => previous = mark.sequence.0,
         }
+        // What the shadow has may be later offsets, from a producer that has given this request up.
+        shard.confirm().await?;
+        require_latest(&shard, &key, row.connection)?;
+    }
+}
+
+/// Fails if the producer has sent the group's offsets on a newer connection to this listener.
+fn require_latest(shard: &Shard, key: &(String, String), (run, connection): (u64, u64)) -> Outcome<()> {
+    match shard.tables().sent_offsets.get(key) {
+        Some(last) if last.connection.0 == run && last.connection.1 > connection => {
+            Err(Failure::old_connection())
+        }
+        _ => Ok(()),
     }
 }
 

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use anabranch_model::{Resource, Right};
+use anabranch_model::{Resource, Right, Segment};
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::add_partitions_to_txn_response::{
     AddPartitionsToTxnPartitionResult, AddPartitionsToTxnTopicResult,
@@ -16,7 +16,7 @@ use kafka_protocol::messages::{
 
 use super::group_offsets::look_up;
 use super::{Answer, Call};
-use crate::failure::{Failure, OLD_CONNECTION, Outcome, error_fields};
+use crate::failure::{Failure, Outcome, close_if_late, error_fields};
 use crate::request::Close;
 use crate::topics::Age;
 use crate::transactions::{Claim, Enlist, Held, ProducerEpoch, Wanted};
@@ -30,8 +30,8 @@ const RAISES_EPOCH: i16 = 5;
 const NO_PRODUCER: ProducerEpoch = ProducerEpoch { id: -1, epoch: -1 };
 
 pub(super) fn code_of<T>(outcome: &Outcome<T>, says_fenced: bool) -> Result<i16, Close> {
+    close_if_late(outcome)?;
     match outcome.as_ref().map_err(|failure| failure.code) {
-        Err(OLD_CONNECTION) => Err("its request may be a late copy".into()),
         Err(Code::ProducerFenced) if !says_fenced => Ok(Code::InvalidProducerEpoch.code()),
         _ => Ok(error_fields(outcome).0),
     }
@@ -65,7 +65,8 @@ async fn init_transactional(
     }
     let named = Some(ProducerEpoch { id: request.producer_id.0, epoch: request.producer_epoch });
     let named = named.filter(|it| it.id >= 0);
-    Held::with(&call.broker, id, |held| Box::pin(held.init(&call.caller, named, timeout))).await
+    Held::with(&call.broker, id, |held| Box::pin(held.init(&call.caller, call.connection, named, timeout)))
+        .await
 }
 
 /// It adds all of them or none.
@@ -83,9 +84,7 @@ pub async fn add_partitions(
     let added = match wanted.iter().cloned().collect() {
         Ok(partitions) => {
             let (id, epoch) = (request.v3_and_below_producer_id.0, request.v3_and_below_producer_epoch);
-            let enlist =
-                Enlist { claim: Claim::new(&call.caller, id, epoch), may_add: true, partitions, shard: None };
-            add(&call, &request.v3_and_below_transactional_id, enlist).await
+            add(&call, &request.v3_and_below_transactional_id, (id, epoch), partitions, None).await
         }
         Err(Failure { code: Code::CoordinatorLoadInProgress, .. }) => {
             Err(Failure::new(Code::CoordinatorLoadInProgress, ""))
@@ -118,17 +117,23 @@ pub async fn add_offsets(
 ) -> Result<Answer<AddOffsetsToTxnResponse>, Close> {
     let added = async {
         let place = call.broker.coordinators.place_of(&request.group_id).await?;
-        let claim = Claim::new(&call.caller, request.producer_id.0, request.producer_epoch);
+        let producer = (request.producer_id.0, request.producer_epoch);
         let shard = Some((place.number.index(), place.segment));
-        add(&call, &request.transactional_id, Enlist { claim, may_add: true, partitions: Vec::new(), shard })
-            .await
+        add(&call, &request.transactional_id, producer, Vec::new(), shard).await
     };
     let code = code_of(&added.await, call.version >= SAYS_FENCED)?;
     Ok(Answer(AddOffsetsToTxnResponse::default().with_error_code(code), None))
 }
 
-async fn add(call: &Call, id: &str, request: Enlist) -> Outcome<()> {
-    let request = &request;
+async fn add(
+    call: &Call,
+    id: &str,
+    (producer, epoch): (i64, i16),
+    partitions: Vec<Wanted>,
+    shard: Option<(u32, Segment)>,
+) -> Outcome<()> {
+    let request =
+        &Enlist { claim: Claim::new(&call.caller, producer, epoch)?, may_add: true, partitions, shard };
     let added = Held::with(&call.broker, id, |held| {
         Box::pin(async move {
             held.admit_connection(&request.claim, call.connection)?;
@@ -139,16 +144,19 @@ async fn add(call: &Call, id: &str, request: Enlist) -> Outcome<()> {
 }
 
 pub async fn end(call: Call, request: EndTxnRequest) -> Result<Answer<EndTxnResponse>, Close> {
-    let claim = Claim::new(&call.caller, request.producer_id.0, request.producer_epoch);
     let raises_epoch = call.version >= RAISES_EPOCH;
-    let outcome = Held::with(&call.broker, &request.transactional_id, |held| {
-        Box::pin(async move {
-            if !raises_epoch {
-                held.admit_connection(&claim, call.connection)?;
-            }
-            held.end(&claim, request.committed, raises_epoch).await
-        })
-    });
+    let outcome = async {
+        let claim = Claim::new(&call.caller, request.producer_id.0, request.producer_epoch)?;
+        let ended = Held::with(&call.broker, &request.transactional_id, |held| {
+            Box::pin(async move {
+                if !raises_epoch {
+                    held.admit_connection(&claim, call.connection)?;
+                }
+                held.end(&claim, request.committed, raises_epoch).await
+            })
+        });
+        ended.await
+    };
     let outcome = outcome.await;
     let response = EndTxnResponse::default().with_error_code(code_of(&outcome, call.version >= SAYS_FENCED)?);
     let ProducerEpoch { id, epoch } = outcome.ok().filter(|_| raises_epoch).unwrap_or(NO_PRODUCER);

@@ -6,6 +6,7 @@
 
 mod log;
 mod shard;
+mod shares;
 mod tables;
 
 use std::collections::BTreeMap;
@@ -21,7 +22,7 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::BrokerId;
 use parking_lot::Mutex;
 
-pub use self::shard::{Charge, Shard, Turn};
+pub use self::shard::{Charge, QuotaTurn, Shard, Turn};
 #[cfg(test)]
 pub use self::tables::layout;
 pub use self::tables::{Change, Tables};

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
-use anabranch_model::{Event, Result};
+use anabranch_model::{ClientName, Event, Result};
 use anabranch_platform::Env;
 use anabranch_records::Partition;
 use kafka_protocol::ResponseError as Code;
@@ -39,13 +39,19 @@ pub struct Shard {
     tables: RwLock<Tables>,
     queue: Mutex<Queue>,
     pub(super) has_writes: Notify,
-    locks: Mutex<BTreeMap<String, Weak<tokio::sync::Mutex<()>>>>,
+    locks: Mutex<BTreeMap<Locked, Weak<tokio::sync::Mutex<()>>>>,
     volatile: Mutex<BTreeMap<TypeId, Arc<dyn Any + Send + Sync>>>,
     /// The number of the first connection that is newer than the tenure.
     first_connection: AtomicU64,
     memory_bytes: usize,
     /// By its tables, its queue and its volatile state.
     held: Arc<Held>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Locked {
+    Name(String),
+    Quotas(ClientName),
 }
 
 #[derive(Default)]
@@ -109,6 +115,15 @@ impl Turn {
     }
 }
 
+/// The lock of one client's quotas. Once it is dropped, the next holder waits until all writes so far are in the tables.
+pub struct QuotaTurn(Turn);
+
+impl Drop for QuotaTurn {
+    fn drop(&mut self) {
+        drop(self.0.write(Vec::new()));
+    }
+}
+
 impl Shard {
     pub(super) fn new(
         env: &Env,
@@ -153,11 +168,20 @@ impl Shard {
 
     /// For a request that reads a name's rows and then changes them.
     pub async fn lock(self: &Arc<Self>, name: &str) -> Turn {
+        self.await_turn(Locked::Name(name.to_owned())).await
+    }
+
+    /// For a request that counts a client's rows and then adds one. It comes after any other lock.
+    pub async fn lock_quotas(self: &Arc<Self>, client: Option<ClientName>) -> Option<QuotaTurn> {
+        Some(QuotaTurn(self.await_turn(Locked::Quotas(client?)).await))
+    }
+
+    async fn await_turn(self: &Arc<Self>, key: Locked) -> Turn {
         let lock = {
             let mut locks = self.locks.lock();
             locks.retain(|_, lock| lock.strong_count() > 0);
-            let lock = locks.get(name).and_then(Weak::upgrade).unwrap_or_default();
-            locks.insert(name.to_owned(), Arc::downgrade(&lock));
+            let lock = locks.get(&key).and_then(Weak::upgrade).unwrap_or_default();
+            locks.insert(key, Arc::downgrade(&lock));
             lock
         };
         Turn { shard: self.clone(), guard: Arc::new(lock.lock_owned().await) }
@@ -229,8 +253,8 @@ impl Shard {
     }
 
     /// A request can lie in a frozen listener's socket while its client goes on at another coordinator. It must not then
-    /// undo what that has stored. So one that changes an offset or a transaction is taken only on a connection that is
-    /// newer than the tenure.
+    /// undo what that has stored. So one that does not name what it replaces, as by a member's id or a producer's epoch,
+    /// is taken only on a connection that is newer than the tenure.
     pub fn require_new_connection(&self, connection: u64) -> Outcome<()> {
         let is_new = connection >= self.first_connection.load(Relaxed);
         is_new.then_some(()).ok_or_else(Failure::old_connection)

@@ -48,7 +48,7 @@ pub struct SentOffsets {
 type Sent = ((String, String), SentOffsets);
 
 impl Tables {
-    fn sent_to(&self, group: &str) -> impl Iterator<Item = (&(String, String), &SentOffsets)> {
+    pub fn sent_to(&self, group: &str) -> impl Iterator<Item = (&(String, String), &SentOffsets)> {
         let from_first = self.sent_offsets.range((group.to_owned(), String::new())..);
         from_first.take_while(move |(key, _)| key.0 == group)
     }

@@ -28,9 +28,9 @@ pub use self::member::Identity;
 pub use self::rows::{Committed, OffsetKey, Phase, Silences, StoredGroup, StoredMember};
 use crate::access::Caller;
 use crate::broker::Broker;
-use crate::coordinators::{Change, Shard};
+use crate::coordinators::{Change, QuotaTurn, Shard};
 use crate::failure::{Failure, Outcome};
-use crate::tuning::{MAX_ID_BYTES, MEMORY_BYTES_PER_ROW};
+use crate::tuning::MAX_ID_BYTES;
 
 /// What a shard's coordinator does for groups unasked.
 pub async fn attend(broker: &Arc<Broker>, shard: &Arc<Shard>) {
@@ -71,42 +71,20 @@ pub fn require_member(
     inspect(shard, name, |group| group.require_generation(&Identity { id, instance }, generation))
 }
 
-/// Fails unless the caller may use the group, or make it. Call it under the group's lock before making one.
-pub fn require_access(shard: &Shard, name: &str, caller: &Caller) -> Outcome<()> {
+/// Fails unless the caller may change the group, if there is one.
+pub fn require_use(shard: &Shard, name: &str, caller: &Caller) -> Outcome<()> {
     caller.require_reader()?;
-    match owner(shard, name) {
-        Some(owner) => caller.require_owner(&owner),
-        None => caller.require_quota(Resource::Groups, || 1 + held_by(shard, caller.name()).0),
-    }
+    caller.require_owner(&owner(shard, name).flatten())
 }
 
-/// Fails unless the caller's groups may take so many bytes more. A client may hold three quarters of what the others leave.
-pub fn require_room(shard: &Shard, caller: &Caller, bytes: usize) -> Outcome<()> {
-    shard.require_room(bytes)?;
-    let (client, most) = (caller.name(), 3 * shard.free_bytes().saturating_sub(bytes));
-    let held_bytes = || {
-        let tables = shard.tables();
-        let of_group = |name: &String| {
-            let offsets =
-                tables.offsets_of(name).map(|(key, it)| key.0.len() + key.1.len() + it.metadata.len());
-            let members =
-                tables.members_of(name).map(|member| 2 * (member.bytes() + member.assignment.len()));
-            offsets.chain(members).map(|bytes| MEMORY_BYTES_PER_ROW + bytes).sum::<usize>()
-        };
-        tables
-            .groups
-            .iter()
-            .filter(|(_, group)| group.owner == client)
-            .map(|(name, _)| of_group(name))
-            .sum::<usize>()
-    };
-    let is_fair = caller.is_cluster_admin()
-        || bytes == 0
-        || shard.percent_full(bytes) < 50
-        || held_bytes() + bytes <= most;
-    is_fair
-        .then_some(())
-        .ok_or_else(|| Failure::new(Code::PolicyViolation, "this client's groups take too much room"))
+/// Fails unless the caller may use the group, or make it. Call it under the group's lock, and keep the result while making one.
+pub async fn require_access(shard: &Arc<Shard>, name: &str, caller: &Caller) -> Outcome<Option<QuotaTurn>> {
+    require_use(shard, name, caller)?;
+    if owner(shard, name).is_some() {
+        return Ok(None);
+    }
+    let turn = shard.lock_quotas(caller.name()).await;
+    caller.require_quota(Resource::Groups, || 1 + held_by(shard, caller.name()).0).map(|()| turn)
 }
 
 /// Fails unless the caller may see the group's members and offsets.

@@ -33,8 +33,10 @@ pub struct Claim {
 }
 
 impl Claim {
-    pub fn new(caller: &Caller, id: i64, epoch: i16) -> Self {
-        Self { producer: ProducerEpoch { id, epoch }, actor: caller.actor() }
+    /// The id's owner may have other tokens, with which it only reads.
+    pub fn new(caller: &Caller, id: i64, epoch: i16) -> Outcome<Self> {
+        caller.require_writer()?;
+        Ok(Self { producer: ProducerEpoch { id, epoch }, actor: caller.actor() })
     }
 }
 
@@ -139,6 +141,7 @@ impl<'a> Held<'a> {
     pub async fn init(
         &mut self,
         caller: &Caller,
+        connection: u64,
         named: Option<ProducerEpoch>,
         timeout: Duration,
     ) -> Outcome<ProducerEpoch> {
@@ -149,7 +152,8 @@ impl<'a> Held<'a> {
         match named {
             Some(named) if row.is_just_behind(named) => return Ok(row.producer),
             Some(named) if named != row.producer => return Err(fenced()),
-            _ => {}
+            Some(_) => {}
+            None => self.shard.require_new_connection(connection)?,
         }
         let mut row = row.clone();
         (row.owner, row.timeout) = (row.owner.or(caller.name()), timeout);
@@ -164,9 +168,10 @@ impl<'a> Held<'a> {
     /// Its epoch is 0, from which Flink knows that it has no earlier transaction to abort.
     async fn register(&mut self, caller: &Caller, timeout: Duration) -> Outcome<ProducerEpoch> {
         let (owner, producer) = (caller.name(), ProducerEpoch { id: self.spare_id(), epoch: 0 });
+        let _counted = self.shard.lock_quotas(owner.clone()).await;
         let held = || self.shard.tables().transactional_ids.values().filter(|it| it.owner == owner).count();
         caller.require_quota(Resource::NamedWriters, || held() + 1)?;
-        self.shard.require_room(2 * (MEMORY_BYTES_PER_ROW + self.id.len()))?;
+        self.shard.require_share(&caller.actor(), 2 * (MEMORY_BYTES_PER_ROW + self.id.len()))?;
         let (cluster, instance) = (self.broker.client.cluster(), self.broker.env.random());
         self.save(StoredId { owner, cluster, instance, producer, timeout, ..StoredId::default() }).await?;
         Ok(producer)
@@ -202,7 +207,8 @@ impl<'a> Held<'a> {
             return Err(not_begun());
         }
         let mut row = row.clone();
-        self.shard.require_room(request.partitions.len() * MEMORY_BYTES_PER_TRANSACTION_PARTITION)?;
+        let growth = request.partitions.len() * MEMORY_BYTES_PER_TRANSACTION_PARTITION;
+        self.shard.require_share(&request.claim.actor, growth)?;
         let mut txn = match row.open() {
             Some(txn) => txn.clone(),
             None => self.begin(&row).await?,

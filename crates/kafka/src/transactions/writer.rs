@@ -85,8 +85,9 @@ impl TxnBatch {
 }
 
 impl Writes {
-    pub fn new(id: &str, caller: &Caller, may_add: bool, is_urgent: bool) -> Self {
-        Self { id: id.to_owned(), claim: Claim::new(caller, -1, -1), may_add, is_urgent, batches: Vec::new() }
+    pub fn new(id: &str, caller: &Caller, may_add: bool, is_urgent: bool) -> Outcome<Self> {
+        let claim = Claim::new(caller, -1, -1)?;
+        Ok(Self { id: id.to_owned(), claim, may_add, is_urgent, batches: Vec::new() })
     }
 
     pub fn add(&mut self, batch: TxnBatch) -> Outcome<()> {

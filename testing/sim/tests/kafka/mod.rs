@@ -5,6 +5,7 @@ mod commits;
 mod compaction;
 mod groups;
 mod handovers;
+mod late_requests;
 mod limits;
 mod made_again;
 mod native;

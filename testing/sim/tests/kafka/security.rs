@@ -9,6 +9,7 @@ use anabranch_sim::kafka::{
 };
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
+use futures::future::join_all;
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::*;
 
@@ -322,6 +323,85 @@ fn no_client_can_fill_a_coordinator_for_the_others() {
                 site.member_with(&format!("group-{number}"), &modest).commit("wide", &offsets).await,
                 Ok(())
             );
+        }
+    });
+}
+
+#[test]
+fn a_clients_narrow_token_can_neither_end_its_transaction_nor_disturb_its_group() {
+    World::run(1, |world| async move {
+        let site = secure_site(&world).await;
+        let full = site.token("app", &[(Right::Read, TOPIC), (Right::Write, TOPIC)]).await;
+        let (mut member, mut producer) =
+            (site.member_with("group", &full), Transactor::new(&site.cluster, "till", Protocol::New));
+        producer.coordinator.token = Some(full.reveal());
+        member.rebalance(1).await.unwrap();
+        producer.init().await.unwrap();
+        producer.send(TOPIC, 0, &["own"]).await.unwrap();
+        for grant in [(Right::Monitor, ""), (Right::Read, TOPIC)] {
+            let token = site.token("app", &[grant]).await;
+            let mut narrow = Transactor::new(&site.cluster, "till", Protocol::New);
+            (narrow.producer, narrow.coordinator.token) = (producer.producer, Some(token.reveal()));
+            let sent = narrow.send_offsets(&mut site.member_with("idle", &token), TOPIC, &[(0, 9)]).await;
+            let refusals = [sent, narrow.abort().await, narrow.commit().await];
+            assert_eq!(refusals, [Err(TransactionalIdAuthorizationFailed); 3]);
+        }
+        for grant in [(Right::Monitor, ""), (Right::Write, TOPIC)] {
+            let mut narrow = site.member_with("group", &site.token("app", &[grant]).await);
+            (narrow.id, narrow.generation) = (member.id.clone(), member.generation);
+            let refusals = [narrow.sync(1).await.map(drop), narrow.heartbeat().await, narrow.leave().await];
+            assert_eq!(refusals, [Err(GroupAuthorizationFailed); 3]);
+        }
+        assert_eq!((member.heartbeat().await, producer.commit().await), (Ok(()), Ok(())));
+    });
+}
+
+#[test]
+fn requests_that_come_together_pass_no_quota() {
+    World::run(1, |world| async move {
+        let site = secure_site(&world).await;
+        let token = site.token("small", &[(Right::Admin, TOPIC)]).await;
+        let limits = [(Resource::Groups, Some(1)), (Resource::NamedWriters, Some(1))];
+        site.rig.client.set_quotas(Some("small"), &limits).await.unwrap();
+        world.sleep(SECOND).await;
+        let (mut connections, mut made) = (Vec::new(), (0, 0));
+        for _ in 0..30 {
+            connections.push(site.bearer(&token).await.unwrap());
+        }
+        for round in 0..8 {
+            let make = async |(number, connection): (usize, &mut Connection)| {
+                let member = Member::new(&site.cluster, &format!("{round}-{number}"));
+                let group = connection.call(&member.commit_request(TOPIC, &[(0, 1)]), 8).await.unwrap();
+                let id = InitProducerIdRequest::default().with_transaction_timeout_ms(1000);
+                let id = id.with_transactional_id(Some(member.group.0.into()));
+                [group.topics[0].partitions[0].error_code, connection.call(&id, 4).await.unwrap().error_code]
+            };
+            for [group, id] in join_all(connections.iter_mut().enumerate().map(make)).await {
+                made = (made.0 + usize::from(group == 0), made.1 + usize::from(id == 0));
+            }
+        }
+        assert_eq!(made, (32, 32), "each shard counts for itself");
+    });
+}
+
+#[test]
+fn no_client_can_fill_the_coordinators_with_transactional_ids() {
+    World::run(1, |world| async move {
+        world.set_time_limit(900 * SECOND);
+        let site = secure_site(&world).await;
+        let register = async |connection: &mut Connection, number: u32| {
+            let id = TransactionalId(format!("{number:0500}").into());
+            let request = InitProducerIdRequest::default().with_transactional_id(Some(id));
+            answer(connection.call(&request.with_transaction_timeout_ms(1000), 4).await.unwrap().error_code)
+        };
+        let mut greedy = site.bearer(&site.token("greedy", &[(Right::Write, "own")]).await).await.unwrap();
+        let mut made = 0;
+        while register(&mut greedy, made).await.inspect_err(|it| assert_eq!(*it, PolicyViolation)).is_ok() {
+            made += 1;
+        }
+        let mut modest = site.bearer(&site.token("modest", &[(Right::Write, TOPIC)]).await).await.unwrap();
+        for number in 1..=100 {
+            assert_eq!(register(&mut modest, made + number).await, Ok(()));
         }
     });
 }
