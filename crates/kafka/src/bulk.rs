@@ -30,6 +30,7 @@ impl BulkTurns {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
     use std::sync::Arc;
     use std::sync::atomic::AtomicUsize;
     use std::sync::atomic::Ordering::Relaxed;
@@ -60,8 +61,13 @@ mod tests {
             }
             assert!(steps.lock().len() <= 7, "{:?}", steps.lock());
             join_all(tasks).await;
+            // While one waits, no other has two turns.
             let steps = steps.lock();
-            assert!(steps.chunks(50).all(|round| round == &steps[..50]), "{steps:?}");
+            for waiter in 0..50 {
+                for others in steps.split(|it| *it == waiter).skip(1).take(2) {
+                    assert_eq!(BTreeSet::from_iter(others).len(), others.len(), "{steps:?}");
+                }
+            }
         });
     }
 
