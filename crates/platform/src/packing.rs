@@ -9,6 +9,9 @@ use crate::Priority;
 
 const URGENT_LOAD_PER_THREAD: f64 = 0.55;
 const BULK_LOAD_PER_THREAD: f64 = 0.7;
+/// A process that [takes no naps](crate::nap) has short beats, and so no long bursts. Each further thread then sleeps and wakes
+/// thousands of times a second, which cost a fifth of the score and shortened no wait (journal/shards.md).
+const LOAD_PER_THREAD_WITHOUT_NAPS: f64 = 0.9;
 /// A shard moves with cold caches, and each of its sockets costs two system calls. So it moves only to even out this much.
 const LEAST_MOVED_LOAD: f64 = 0.05;
 
@@ -25,14 +28,25 @@ pub(crate) struct Placed {
     pub thread: usize,
 }
 
+/// What a load counts as in [`Layout::for_demand`].
+pub(crate) fn demand_of(priority: Priority, load: f64, takes_naps: bool) -> f64 {
+    if takes_naps { load } else { load * load_per_thread(priority) / LOAD_PER_THREAD_WITHOUT_NAPS }
+}
+
+fn load_per_thread(priority: Priority) -> f64 {
+    match priority {
+        Priority::Urgent => URGENT_LOAD_PER_THREAD,
+        Priority::Bulk => BULK_LOAD_PER_THREAD,
+    }
+}
+
 impl Layout {
     pub const ONE_THREAD: Self = Self { bulk: 1, urgent: 0 };
 
     /// For a process that needs more than one thread. A full one hides any further demand, but counts as more than one. So a surge is met within a few reviews.
     pub fn for_demand(bulk: f64, urgent: f64, threads: usize) -> Self {
-        let needs = |load: f64, per_thread: f64| ((load / per_thread).ceil() as usize).max(1);
-        let wanted =
-            Self { bulk: needs(bulk, BULK_LOAD_PER_THREAD), urgent: needs(urgent, URGENT_LOAD_PER_THREAD) };
+        let needs = |load: f64, priority| ((load / load_per_thread(priority)).ceil() as usize).max(1);
+        let wanted = Self { bulk: needs(bulk, Priority::Bulk), urgent: needs(urgent, Priority::Urgent) };
         if wanted.bulk + wanted.urgent <= threads {
             return wanted;
         }
@@ -95,6 +109,15 @@ mod tests {
         assert_eq!(wanted(1.0, 1.0, 8), layout(2, 2));
         assert_eq!(wanted(3.0, 3.0, 8), layout(4, 4));
         assert_eq!([wanted(3.0, 0.0, 2), wanted(0.0, 3.0, 2)], [layout(1, 1); 2]);
+    }
+
+    #[test]
+    fn a_process_without_naps_takes_another_thread_only_when_one_is_nearly_full() {
+        let wanted = |load, takes_naps| {
+            Layout::for_demand(demand_of(Bulk, load, takes_naps), demand_of(Urgent, load, takes_naps), 8)
+        };
+        assert_eq!([wanted(0.85, true), wanted(0.85, false)], [layout(2, 2), layout(1, 1)]);
+        assert_eq!(wanted(0.95, false), layout(2, 2));
     }
 
     fn homes(layout: Layout, shards: &[(Priority, f64, usize)]) -> Vec<usize> {

@@ -19,7 +19,8 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use crate::alarm::Alarms;
-use crate::packing::{Layout, Placed};
+use crate::packing::{Layout, Placed, demand_of};
+use crate::wakefulness::NAPS;
 use crate::{Priority, Shard, nap};
 
 pub const MOST_THREADS: usize = 64;
@@ -181,7 +182,9 @@ impl Review {
         let cpu_before = std::mem::replace(&mut self.cpu_time, process_cpu_time());
         let polled = latest.iter().sum::<f64>().max(f64::EPSILON);
         let on_cpu = (self.cpu_time.saturating_sub(cpu_before).div_duration_f64(span) / polled).min(1.0);
-        let [bulk, urgent] = [Priority::Bulk, Priority::Urgent].map(|it| latest[it as usize] * on_cpu);
+        let takes_naps = NAPS.are_allowed(now);
+        let [bulk, urgent] = [Priority::Bulk, Priority::Urgent]
+            .map(|it| demand_of(it, latest[it as usize] * on_cpu, takes_naps));
         for (at, latest) in [polled, bulk, urgent].into_iter().enumerate() {
             follow(&mut self.demand[at], latest, DEMAND_SPAN);
             self.peak[at] = self.peak[at].max(self.demand[at]);
