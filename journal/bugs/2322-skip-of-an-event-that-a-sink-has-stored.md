@@ -1,6 +1,6 @@
 # Bug 2322: a skip succeeds for an event that a sink has stored
 
-This bug is **open**. The event is stored once, and no other is passed over. [An independent test](../testing-stages-and-storage.md) found it, on real processes.
+The event is stored once, and no other is passed over. [An independent test](../testing-stages-and-storage.md) found it, on real processes.
 
 ## How it shows
 
@@ -10,8 +10,9 @@ A sink stores an event and stops. Twenty seconds later `skip_event` succeeds for
 
 A skip is checked against the group's position. A sink's true position is in its database, and reaches the group only from an `advance` that comes 5 s or more after the last report. A sink that has crashed or hung makes none, and that is when skips are used.
 
-## Options
+## Fix
 
-The store cannot see the database, so it cannot refuse. The answer could say that the group is a sink's, and that the event may be stored already. For that, a group would have to record that it is a sink's.
+The store cannot see the database, so it cannot refuse. Instead each member says whether it is a sink, and its group remembers if any was. A skip's answer then has `may_be_stored`, in every interface, and the command says so in words.
+A group is taken for a stage's only once a member has said so, since clients of release 0.3.0 say nothing.
 
-`directed.py sink_stale` in [`stages-and-storage.patch`](../unfinished/README.md) reproduces it.
+`a_skip_says_that_a_sink_may_have_stored_its_event` tests it, and the mutant is `skip-takes-a-sink-for-a-stage`.

@@ -47,7 +47,7 @@ from .errors import (
 )
 from .positions import divide_position, join_positions
 from .state import State
-from .values import Autoscale, GroupInfo, KeyState, MemberInfo, Outcome, StreamInfo, Timer, WriteCounts
+from .values import Autoscale, GroupInfo, KeyState, MemberInfo, Outcome, Skip, StreamInfo, Timer, WriteCounts
 
 TOMBSTONE = Tombstone()
 """Write this as an event's data, to say that its key has been deleted."""
@@ -77,6 +77,7 @@ __all__ = [
     "ReplacedError",
     "Sink",
     "SinkBatch",
+    "Skip",
     "Stage",
     "State",
     "StreamExistsError",

@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple
 
+from ._native import Event
+
 Outcome = Literal["open", "preparing", "committing", "committed", "aborted", "forgotten"]
 """A transaction's state.
 
@@ -40,6 +42,16 @@ class Timer(NamedTuple):
 
     key: bytes
     time: float
+
+
+class Skip(NamedTuple):
+    """An event that a group will pass over.
+
+    With `may_be_stored`, the group may be a sink's, which could have the event already. Look in its database.
+    """
+
+    event: Event
+    may_be_stored: bool
 
 
 class KeyState(NamedTuple):

@@ -170,7 +170,12 @@ impl Client {
 
     fn skip_event(&self, group: String, event: String) -> PyResult<Call> {
         let client = self.get()?;
-        Ok(Call::new(async move { client.skip_event(&group, event.parse()?).await.map(Event::new) }))
+        Ok(Call::new(async move {
+            client
+                .skip_event(&group, event.parse()?)
+                .await
+                .map(|skip| (Event::new(skip.event), skip.may_be_stored))
+        }))
     }
 
     fn state_of(&self, py: Python<'_>, group: String, key: &Bound<'_, PyAny>) -> PyResult<Call> {

@@ -71,7 +71,8 @@ def test_one_event_that_ends_its_process_is_skipped(
                     os._exit(1)
     """)
     poison = line(crashing)
-    assert client.skip_event(stream, poison).data == b"100"
+    skip = client.skip_event(stream, poison)
+    assert (skip.event.data, skip.may_be_stored) == (b"100", False)
     before = group(client, stream)
     assert (before.skipped, before.members) == ((poison,), ())
     copy(client, stream, output, 199)

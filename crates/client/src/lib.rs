@@ -80,6 +80,7 @@ pub use reader::{Allowance, ReadOptions, Reader, Room, Start, StoredEvent};
 pub use settings::Settings;
 pub use state::{KeyState, MAX_STATE_VALUE_BYTES, MAX_TIMERS_PER_KEY, Timer};
 pub use stream::{Force, Stream};
+pub use stuck_groups::Skip;
 pub use time_text::{parse_duration, parse_time};
 pub use transaction::Transaction;
 pub use worker::{

@@ -9,6 +9,15 @@ use crate::{Client, ReadOptions, Start, StoredEvent, Stream};
 /// A gateway may be making several searches for one caller.
 const SEARCH_BUFFER_BYTES: u32 = 1 << 20;
 
+/// What [`Client::skip_event`] has achieved.
+#[derive(Debug)]
+pub struct Skip<E = StoredEvent> {
+    pub event: E,
+    /// The group may be a sink's, whose database the store cannot see. The event is then passed over only if the sink had
+    /// not been given it, so look in the database. Otherwise nothing that was made of the event is ever committed.
+    pub may_be_stored: bool,
+}
+
 impl Client {
     /// Gives a worker's keys to the others at once, and aborts its open transaction. It rejoins when its stage next takes a
     /// step, so this frees a group from one that has hung, and does not stop one that is well.
@@ -21,20 +30,21 @@ impl Client {
         self.hosts.ask(&EvictMember { member }).await
     }
 
-    /// Has a group pass over one event that it has not committed, and gives that event. The group's workers may be running.
+    /// Has a group pass over one event that it has not committed. The group's workers may be running.
     /// The one that holds the event's key is [evicted](Client::evict_member), so nothing that it made of the event commits.
-    pub async fn skip_event(&self, group: &str, event: EventId) -> Result<StoredEvent> {
-        Ok(self.skip_event_with_id(group, event, None).await?.expect("only a given id can be a repeat"))
+    pub async fn skip_event(&self, group: &str, event: EventId) -> Result<Skip> {
+        let Skip { event, may_be_stored } = self.skip_event_with_id(group, event, None).await?;
+        Ok(Skip { event: event.expect("only a given id can be a repeat"), may_be_stored })
     }
 
     /// As [`Client::skip_event`]. A gateway's caller may bring its own id, as for [`Client::change`]. A repeat of that
-    /// request gives `None` once the group has passed the event.
+    /// request gives no event once the group has passed it.
     pub async fn skip_event_with_id(
         &self,
         group: &str,
         event: EventId,
         id: Option<RequestId>,
-    ) -> Result<Option<StoredEvent>> {
+    ) -> Result<Skip<Option<StoredEvent>>> {
         let group = self.group(group).await?;
         let skip = |stream, key_hash| {
             let group = &group.name;
@@ -49,7 +59,8 @@ impl Client {
         for source in group.sources() {
             let stream = self.stream(source.stream.as_str()).await?;
             if let Some(found) = find_after(&stream, source.position, event).await? {
-                return skip(stream.id(), found.key_hash()).await.map(|()| Some(found));
+                let may_be_stored = skip(stream.id(), found.key_hash()).await?;
+                return Ok(Skip { event: Some(found), may_be_stored });
             }
         }
         // No group reads this stream, so only a repeat can succeed.
@@ -58,7 +69,7 @@ impl Client {
                 "group {} has no event {event} to read; it has passed that event, or the id is not of its sources",
                 group.name
             ))),
-            Some(repeat) => repeat.map(|()| None),
+            Some(repeat) => Ok(Skip { event: None, may_be_stored: repeat? }),
         }
     }
 }

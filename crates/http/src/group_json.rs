@@ -3,12 +3,16 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anabranch_client::{GroupDescription, KeyState};
-use anabranch_model::{Cut, Timestamp, Token};
+use anabranch_model::{Cut, EventId, GroupName, Timestamp, Token};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
 /// RFC 3339 ends with the year 9999.
 const LAST_DATE: Duration = Duration::from_secs(253_402_300_799);
+
+pub fn skip(group: &GroupName, event: EventId, may_be_stored: bool) -> Value {
+    json!({ "group": group, "skipped": event.to_string(), "may_be_stored": may_be_stored })
+}
 
 pub fn group(group: &GroupDescription) -> Value {
     let mut json = json!(group);

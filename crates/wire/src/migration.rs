@@ -72,6 +72,8 @@ fn changes() -> Changes {
         .added("MemberDescription", "commit_every")
         .dispensable("MemberDescription", "commit_every")
         .added("JoinGroup", "state_from")
+        .added("JoinGroup", "is_sink")
+        .dispensable("JoinGroup", "is_sink")
         .added("Share", "load")
         .added("Poll", "is_restoring")
         .dispensable("Poll", "is_restoring")

@@ -352,6 +352,7 @@ impl<'a> Scene<'a> {
                         rejoin_of: None,
                         commit_every: Default::default(),
                         state_from: None,
+                        is_sink: None,
                     })
                     .await?;
                 *share = caller

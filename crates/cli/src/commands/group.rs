@@ -1,6 +1,6 @@
 //! `anabranch group`.
 
-use anabranch_client::{GroupDescription, KeyState, ResetOptions, ResetOutcome, ResetTo, StateReset};
+use anabranch_client::{GroupDescription, KeyState, ResetOptions, ResetOutcome, ResetTo, Skip, StateReset};
 use anabranch_http::group_json::{self, date, group as json, position};
 use anabranch_model::{Error, EventId, GroupName, KeyRange, MemberName, Timestamp};
 use anyhow::Result;
@@ -94,12 +94,15 @@ pub fn run(settings: &Settings) -> Result<()> {
             )
         }
         Action::Skip { group, event } => {
-            let skipped = client.skip_event(group.as_str(), *event).await?;
+            let Skip { event: skipped, may_be_stored } = client.skip_event(group.as_str(), *event).await?;
             let (key, bytes) = (skipped.key().escape_ascii(), skipped.payload().len());
-            let text = format!(
+            let mut text = format!(
                 "{group} will pass over the event {event}, which has the key \"{key}\" and {bytes} bytes"
             );
-            output.confirm(&json!({ "group": group, "skipped": event.to_string() }), text)
+            if may_be_stored {
+                text += ", unless a sink has stored it already or is storing it now. Look in its database";
+            }
+            output.confirm(&group_json::skip(group, *event, may_be_stored), text)
         }
         Action::State { group, key } => {
             let missing = || Error::NotFound(format!("state for the key {key:?} in group {group}"));

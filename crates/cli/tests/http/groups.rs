@@ -8,6 +8,7 @@ use serde_json::json;
 use crate::http::openapi::{Api, GROUPS_TOUR};
 use crate::http::security::{secure_site, showing, token};
 use crate::http::site;
+use crate::shell::Shell;
 
 const RESET: &str = "POST /v1/groups/g/reset";
 const SKIP: &str = "POST /v1/groups/g/skip";
@@ -59,7 +60,7 @@ fn a_skip_is_listed_until_the_group_has_passed_it_and_its_repeat_succeeds_even_t
     let poison = site.run(write).unwrap();
     let (once, body) =
         (format!("{SKIP}?request_id={}", api.request_id()), json!({ "event": poison }).to_string());
-    api.succeeds(&once, &body);
+    assert_eq!(api.succeeds(&once, &body)["may_be_stored"], false);
     assert_eq!(api.succeeds("GET /v1/groups/g", "")["skipped"], json!([poison]));
     let work = async {
         // The first step may come before the worker has heard that it was evicted.
@@ -78,6 +79,23 @@ fn a_skip_is_listed_until_the_group_has_passed_it_and_its_repeat_succeeds_even_t
     api.fails(SKIP, &body, 400, "refused");
     api.fails(SKIP, r#"{"event": "7"}"#, 400, "refused");
     api.fails("POST /v1/groups/g/evict", r#"{"member": "nobody"}"#, 404, "refused");
+}
+
+#[test]
+fn the_api_and_the_command_say_that_a_sink_may_have_stored_a_skipped_event() {
+    let site = site();
+    let run = async {
+        let stream = site.client.create_stream("in", 1, Default::default()).await?;
+        stream.writer().write("card", "1").await?.await?;
+        stream.sink("g", Default::default()).await?.leave().await?;
+        anyhow::Ok(stream.latest("card").await?.unwrap().id().to_string())
+    };
+    let event = site.run(run).unwrap();
+    let answer = Api::at(&site, 0).succeeds(SKIP, json!({ "event": event }).to_string());
+    assert_eq!(answer, json!({ "group": "g", "skipped": event, "may_be_stored": true }));
+    let (shell, skip) = (Shell::at(site.cluster.hosts()), format!("group skip g --event {event}"));
+    assert_eq!(shell.json(&skip), [answer]);
+    assert!(shell.run(&skip).contains("unless a sink has stored it"));
 }
 
 #[test]

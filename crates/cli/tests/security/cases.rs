@@ -336,6 +336,7 @@ impl Scene {
                 rejoin_of: None,
                 commit_every: Default::default(),
                 state_from: None,
+                is_sink: None,
                 timeout: AN_HOUR,
             })
         };

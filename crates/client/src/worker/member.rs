@@ -84,6 +84,7 @@ impl Member {
                 rejoin_of: None,
                 commit_every,
                 state_from: state_from.clone(),
+                is_sink: Some(is_sink),
             };
             Self::join_with(hosts, request, batch_timeout).map_err(cut_short)
         };

@@ -199,7 +199,8 @@ fn a_skip_leaves_out_one_event_though_a_running_worker_has_made_its_output() {
                 taken += 1;
             }
         }
-        assert_eq!(number(&operator.skip_event("copy", poison).await.unwrap()), 300);
+        let skip = operator.skip_event("copy", poison).await.unwrap();
+        assert_eq!((number(&skip.event), skip.may_be_stored), (300, false));
         assert!(matches!(worker.commit().await, Err(Error::Aborted { .. })));
         operator.skip_event("copy", poison).await.unwrap();
         assert_eq!(operator.group("copy").await.unwrap().skipped, [poison]);
@@ -269,6 +270,25 @@ fn a_sink_passes_over_an_event_that_was_skipped_after_it_had_been_read() {
             sink.ready().await.unwrap();
         }
         assert_eq!(numbers, Vec::from_iter(1..10));
+    });
+}
+
+#[test]
+fn a_skip_says_that_a_sink_may_have_stored_its_event() {
+    run(1, async |cluster| {
+        let (input, operator) = (cluster.stream("in", 1).await, cluster.client("operator").await);
+        write(&input, 0..1).await;
+        let mut sink =
+            input.sink("ledger", SinkOptions { slots: 1, ..SinkOptions::default() }).await.unwrap();
+        sink.ready().await.unwrap();
+        let rows = sink.advance(&[""]).unwrap().positions;
+        sink.ready().await.unwrap();
+        let stored = sink.advance(&rows).unwrap().events[0].id();
+        sink.leave().await.unwrap();
+        assert!(operator.skip_event("ledger", stored).await.unwrap().may_be_stored);
+        // The database keeps the event, whoever uses the group next.
+        input.worker("ledger", named("ann")).await.unwrap().leave().await.unwrap();
+        assert!(operator.skip_event("ledger", stored).await.unwrap().may_be_stored);
     });
 }
 

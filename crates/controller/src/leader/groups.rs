@@ -186,7 +186,8 @@ impl Leader {
     pub(super) fn skip_event(&mut self, Inbound { request, responder, .. }: Inbound<SkipEvent>) {
         let (id, subject) = (request.request_id, Subject::Group(request.group.clone(), None));
         let skipped = self.once(id, subject, |leader| leader.state().admit_skip(&request, &leader.bounds()));
-        self.journal.answer_freshly(responder, skipped);
+        let may_be_stored = self.state().may_be_sink(&request.group);
+        self.journal.answer_freshly(responder, skipped.map(|()| may_be_stored));
     }
 
     pub(super) fn list_groups(&mut self, Inbound { request, responder, .. }: Inbound<ListGroups>) {

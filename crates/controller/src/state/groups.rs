@@ -75,6 +75,8 @@ pub(super) struct Group {
     pub skips: Skips,
     /// `None` unless a load has begun since it was made, or since its state was cleared.
     pub initial_state: Option<InitialState>,
+    /// `None` until a member has said what it is.
+    pub has_had_sink: Option<bool>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -480,6 +482,7 @@ impl State {
             rejoin_of,
             commit_every,
             state_from: _,
+            is_sink,
         } = request;
         if !self.groups.groups.contains_key(&name) {
             let committed = self.starting_spots(stream, start.clone());
@@ -505,6 +508,7 @@ impl State {
                 start: start.filter(|_| origin.is_some()),
                 skips: Skips::default(),
                 initial_state: None,
+                has_had_sink: None,
             };
             self.groups.groups.insert(name.clone(), group);
         }
@@ -514,6 +518,7 @@ impl State {
             self.groups.group_mut(&name).rejoins = None;
         }
         let group = self.groups.groups.get_mut(&name).expect("it exists by now");
+        group.has_had_sink = group.has_had_sink.max(is_sink);
         if origin.is_some() {
             group.rejoins.get_or_insert_with(|| Rejoins::after(self.groups.last_generation));
         }

@@ -43,6 +43,8 @@ static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
         .added("Group", "skips")
         .added("Group", "initial_state")
         .added("JoinGroup", "state_from")
+        .added("JoinGroup", "is_sink")
+        .added("Group", "has_had_sink")
         .added("GroupDescription", "loading_from")
         .added("ContainerAssignment", "stand_in")
         .added("ContainerAssignment", "stranded_owner")

@@ -56,6 +56,11 @@ impl Group {
 }
 
 impl State {
+    /// A sink's position reaches its group only now and then, so no skip is known to be in time for it.
+    pub fn may_be_sink(&self, name: &GroupName) -> bool {
+        self.groups.groups.get(name).is_none_or(|group| group.has_had_sink != Some(false))
+    }
+
     pub fn admit_skip(&self, request: &SkipEvent, bounds: &Bounds) -> Result<Option<Record>> {
         let &SkipEvent { group: ref name, stream, event, key_hash, .. } = request;
         let group = self.groups.groups.get(name).ok_or_else(|| Error::NotFound(format!("group {name}")))?;

@@ -78,6 +78,7 @@ impl Caller {
             rejoin_of: None,
             commit_every: Default::default(),
             state_from: None,
+            is_sink: None,
             timeout: 600 * SECOND,
         })
         .await

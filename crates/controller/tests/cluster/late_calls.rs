@@ -248,6 +248,7 @@ fn a_late_join_does_not_bring_back_a_group_of_a_client_that_has_been_freed() {
             rejoin_of: None,
             commit_every: Default::default(),
             state_from: None,
+            is_sink: None,
             timeout: 60 * SECOND,
         };
         ann.call(&join("first").await).await.unwrap();
@@ -279,6 +280,7 @@ fn a_client_that_may_read_nothing_can_neither_supersede_a_join_nor_answer_for_it
             rejoin_of: None,
             commit_every: Default::default(),
             state_from: None,
+            is_sink: None,
             timeout: 60 * SECOND,
         };
         let later = mallory.request_id().await;

@@ -25,6 +25,7 @@ fn member(cluster: &Cluster, peer: &Peer, stream: StreamId, number: u64) -> Task
             rejoin_of: None,
             commit_every: Default::default(),
             state_from: None,
+            is_sink: None,
             timeout: 6 * SECOND,
         };
         let member = loop {

@@ -134,12 +134,13 @@ pub async fn evict(group: Group, body: Received) -> Answer<StatusCode> {
     Ok(StatusCode::NO_CONTENT)
 }
 
-pub async fn skip(group: Group, id: GivenId, body: Received) -> Answer<StatusCode> {
+pub async fn skip(group: Group, id: GivenId, body: Received) -> Answer<Json<Value>> {
     let (id, Skip { event }) = (id.bound_to(&body.bytes), body.json()?);
     group.describe().await?;
     group.admitted.take(Resource::HttpReaders, 1)?;
-    group.caller.client.skip_event_with_id(group.name.as_str(), event.parse()?, id).await?;
-    Ok(StatusCode::NO_CONTENT)
+    let event = event.parse()?;
+    let skip = group.caller.client.skip_event_with_id(group.name.as_str(), event, id).await?;
+    Ok(Json(group_json::skip(&group.name, event, skip.may_be_stored)))
 }
 
 pub async fn delete(group: Group, id: GivenId) -> Answer<StatusCode> {

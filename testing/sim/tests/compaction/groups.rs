@@ -101,6 +101,7 @@ fn no_group_can_read_a_base_as_a_stream() {
             rejoin_of: None,
             commit_every: Default::default(),
             state_from: None,
+            is_sink: None,
             timeout: AGES,
         };
         let joined = host.call(&join).await;

@@ -169,6 +169,7 @@ fn a_commit_is_refused_unless_it_starts_at_the_committed_position() {
             rejoin_of: None,
             commit_every: Default::default(),
             state_from: None,
+            is_sink: None,
             timeout: AGES,
         };
         let member = host.call(&join).await.unwrap();

@@ -337,6 +337,7 @@ impl Story {
             rejoin_of: None,
             commit_every: Default::default(),
             state_from: None,
+            is_sink: None,
             timeout: TIMEOUT,
         }
     }

@@ -36,6 +36,8 @@ pub struct JoinGroup {
     pub commit_every: Duration,
     /// What the group's state is loaded from, before any member takes input. A group that has been loaded remembers it.
     pub state_from: Option<StateOrigin>,
+    /// Whether its true position is in a database of its own. Clients of release 0.3.0 do not say.
+    pub is_sink: Option<bool>,
 }
 
 /// Where a stage's state comes from at first.
@@ -151,7 +153,7 @@ pub struct EvictMember {
 }
 
 /// Has a group pass over one event that it has not committed. Whoever holds its key is evicted, since that member may
-/// have made output from the event already.
+/// have made output from the event already. The answer is whether a sink may have stored the event, or may yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SkipEvent {
     pub request_id: RequestId,

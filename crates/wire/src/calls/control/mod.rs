@@ -78,7 +78,7 @@ crate::service! {
         47: ResetGroup -> GroupDescription,
         48: Rewind -> (),
         49: EvictMember -> (),
-        50: SkipEvent -> (),
+        50: SkipEvent -> bool,
         51: FinishLoad -> Share,
 
         60: GetStatus -> Status,
