@@ -32,8 +32,17 @@ pub fn seconds(Number(seconds): Number<f64>) -> PyResult<Duration> {
         .map_err(|_| PyValueError::new_err(format!("{seconds} is not a span of time in seconds")))
 }
 
+pub fn timestamp(seconds: Number<f64>) -> PyResult<Timestamp> {
+    any_timestamp(seconds)?.require_plausible().map_err(|_| {
+        PyValueError::new_err(format!(
+            "the time {} is after the year 9999, so it is in the wrong unit; give seconds since 1970, not milliseconds",
+            seconds.0
+        ))
+    })
+}
+
 /// It rounds, so that a time which was given out comes back the same.
-pub fn timestamp(Number(seconds): Number<f64>) -> PyResult<Timestamp> {
+pub fn any_timestamp(Number(seconds): Number<f64>) -> PyResult<Timestamp> {
     match (seconds * 1e6).round() {
         micros if (0.0..u64::MAX as f64).contains(&micros) => Ok(Timestamp(micros as u64)),
         _ => Err(PyValueError::new_err(format!("{seconds} is not a time in seconds since 1970"))),

@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 
 use crate::error::exception;
 use crate::event::{bytes, since_1970};
-use crate::number::{seconds, timestamp};
+use crate::number::{any_timestamp, seconds, timestamp};
 use crate::process::Local;
 use crate::scope::{Access, Owner, Scope, Ticket};
 
@@ -73,7 +73,7 @@ impl State {
     }
 
     fn cancel_timer(&self, block: Option<Ticket>, key: Any, time: Any) -> PyResult<()> {
-        let arguments = || Ok((bytes(key)?, timestamp(time.extract()?)?));
+        let arguments = || Ok((bytes(key)?, any_timestamp(time.extract()?)?));
         self.call(block, true, arguments, |state, (key, time)| state.cancel_timer(key, time))
     }
 

@@ -3,6 +3,7 @@
 import asyncio
 from datetime import datetime, timezone
 
+import pytest
 from cluster import Cluster
 
 import anabranch
@@ -48,3 +49,14 @@ def test_a_sink_starts_at_a_time(client: anabranch.Client, stream: str) -> None:
         if b"5" in seen:
             sink.stop()
     assert seen == [b"4", b"5"]
+
+
+def test_a_time_in_milliseconds_is_refused(client: anabranch.Client, stream: str) -> None:
+    milliseconds = 1_800_000_000_000
+    with client.writer(stream) as writer:
+        with pytest.raises(ValueError, match="wrong unit"):
+            writer.write("card", "refused", time=milliseconds)
+        writer.write("card", "stored", time=milliseconds / 1000)
+    assert [event.data for event in client.reader(stream, until="tail")] == [b"stored"]
+    with pytest.raises(ValueError, match="wrong unit"):
+        client.reader(stream, start=milliseconds, until="tail")

@@ -8,7 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
 /// RFC 3339 ends with the year 9999.
-const LAST_DATE: Duration = Duration::from_secs(253_402_300_799);
+const LAST_DATE: Duration = Duration::from_secs(Timestamp::LATEST.0 / 1_000_000);
 
 pub fn skip(group: &GroupName, event: EventId, may_be_stored: bool) -> Value {
     json!({ "group": group, "skipped": event.to_string(), "may_be_stored": may_be_stored })

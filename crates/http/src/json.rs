@@ -1,6 +1,7 @@
 //! Events and streams as JSON, the same over HTTP as from the command line.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use anabranch_client::{SegmentDescription, StoredEvent, StreamDescription, StreamSummary};
 use anabranch_model::{Error, Event, NewEvent, Result, Sequence, StreamSettings, Timestamp};
@@ -32,7 +33,7 @@ impl Given<'_> {
         let headers = Vec::from_iter(self.headers.iter().map(|(name, value)| (&name[..], &value[..])));
         let (key, payload) =
             (self.key.as_deref().unwrap_or(key), (!self.is_tombstone).then_some(&*self.payload));
-        NewEvent { key, payload, headers: &headers, time: self.time.unwrap_or(now) }.encode(buffer)
+        NewEvent { key, payload, headers: &headers, time: self.time.unwrap_or(now) }.encode_copy(buffer)
     }
 }
 
@@ -60,8 +61,8 @@ struct JsonEvent<'a> {
     time_us: NotText<Option<Timestamp>>,
     #[serde(default)]
     sequence: NotText<Option<Sequence>>,
-    #[serde(default, rename = "stored")]
-    _stored: IgnoredAny,
+    /// Only an event that has been read has this.
+    stored: Option<IgnoredAny>,
 }
 
 /// A field that is neither a string nor long.
@@ -102,9 +103,27 @@ pub fn parse_event(record: &[u8]) -> Result<Given<'static>> {
         headers: event.headers.0.into_iter().map(header).collect::<Result<_>>()?,
         key: either("key", event.key, event.key_base64)?.map(Cow::Owned),
         payload: payload.ok_or_else(|| invalid("it has neither `data` nor `data_base64`"))?.into(),
-        time: event.time_us.0,
+        time: if event.stored.is_some() {
+            event.time_us.0
+        } else {
+            event.time_us.0.map(in_microseconds).transpose()?
+        },
         sequence: event.sequence.0,
     })
+}
+
+/// Refuses a time early in 1970 that would be one of this century in seconds or in milliseconds.
+fn in_microseconds(time: Timestamp) -> Result<Timestamp> {
+    const THIS_CENTURY_S: Range<u64> = 1_000_000_000..4_102_444_800;
+    for (unit, per_second) in [("seconds", 1), ("milliseconds", 1000)] {
+        if THIS_CENTURY_S.contains(&(time.0 / per_second)) {
+            return Err(invalid(format!(
+                "`time_us` is {}, which looks like {unit}; give microseconds since 1970",
+                time.0
+            )));
+        }
+    }
+    time.require_plausible()
 }
 
 pub(crate) fn either(name: &str, text: Option<String>, base64: Option<String>) -> Result<Option<Vec<u8>>> {
@@ -305,6 +324,26 @@ mod tests {
         for line in fields.into_iter().chain([format!(" {text}"), format!("{{\"headers\": [{text}]}}")]) {
             let message = parse_event(line.as_bytes()).unwrap_err().to_string();
             assert!(message.contains("invalid type: string") && message.len() < 200, "{message}");
+        }
+    }
+
+    #[test]
+    fn a_time_in_the_wrong_unit_is_refused_unless_it_was_read_from_a_stream() {
+        let parse = |time: u64, more: &str| {
+            let given = parse_event(format!(r#"{{"data": 1, "time_us": {time}{more}}}"#).as_bytes())?;
+            given.encode(&mut BytesMut::new(), b"", Timestamp(0)).map(|event| event.time().0)
+        };
+        let seconds = 1_800_000_000;
+        for (time, cause) in [
+            (seconds, "like seconds"),
+            (seconds * 1000, "like milliseconds"),
+            (seconds * 1_000_000_000, "wrong unit"),
+        ] {
+            assert!(parse(time, "").unwrap_err().to_string().contains(cause));
+            assert_eq!(parse(time, r#", "stored": {}"#), Ok(time));
+        }
+        for time in [0, 60_000_000, seconds * 1_000_000] {
+            assert_eq!(parse(time, ""), Ok(time));
         }
     }
 

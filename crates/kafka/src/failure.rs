@@ -99,6 +99,7 @@ impl From<Flaw> for Failure {
             Flaw::OldFormat => Code::UnsupportedForMessageFormat,
             Flaw::UnknownCodec => Code::UnsupportedCompressionType,
             Flaw::TooLarge | Flaw::UnpacksTooLarge => Code::MessageTooLarge,
+            Flaw::WrongTimeUnit => Code::InvalidTimestamp,
             Flaw::Invalid(_) => Code::InvalidRecord,
         };
         Self::new(code, flaw)

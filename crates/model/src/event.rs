@@ -180,6 +180,13 @@ impl NewEvent<'_> {
     /// Encodes it in `buffer`'s spare room, so that many events can share one allocation.
     #[inline]
     pub fn encode(self, buffer: &mut BytesMut) -> Result<Event> {
+        self.time.require_plausible()?;
+        self.encode_copy(buffer)
+    }
+
+    /// As [`NewEvent::encode`], but with any time. It is for a time that comes from a stored event.
+    #[inline]
+    pub fn encode_copy(self, buffer: &mut BytesMut) -> Result<Event> {
         let Self { key, headers, time, .. } = self;
         let payload = self.payload.unwrap_or_default();
         let (mut flags, mut body_bytes) = (if self.payload.is_none() { TOMBSTONE } else { 0 }, payload.len());

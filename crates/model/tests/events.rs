@@ -1,6 +1,8 @@
 //! An event comes back as it was written, or is reported as damaged.
 
-use anabranch_model::{Checksum, Error, Event, KeyHash, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES, Timestamp};
+use anabranch_model::{
+    Checksum, Error, Event, KeyHash, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES, NewEvent, Timestamp,
+};
 use bytes::{Bytes, BytesMut};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -21,7 +23,9 @@ proptest! {
     #[test]
     fn events_laid_end_to_end_come_back_as_written(written in vec((bytes(), bytes(), any::<u64>()), 0..10)) {
         let mut buffer = BytesMut::with_capacity(200);
-        let events = written.iter().map(|(key, payload, time)| Event::encode(&mut buffer, key, payload, Timestamp(*time)));
+        let events = written.iter().map(|(key, payload, time)| {
+            NewEvent { key, payload: Some(payload), headers: &[], time: Timestamp(*time) }.encode_copy(&mut buffer)
+        });
         let events: Vec<_> = events.map(|event| event.unwrap().encoded().clone()).collect();
         let mut segment = Bytes::from(events.concat());
         for (key, payload, time) in &written {

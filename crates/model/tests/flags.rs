@@ -75,3 +75,12 @@ fn headers_are_limited_and_count_as_payload_but_a_trailer_always_fits() {
     let read = Event::split_from(&mut largest.with_trailer(buffer, &[1; 31]).encoded().clone()).unwrap();
     assert_eq!(read.encoded().len(), MAX_EVENT_BYTES);
 }
+
+#[test]
+fn a_time_in_the_wrong_unit_is_only_copied() {
+    let at = |time| NewEvent { key: b"key", payload: None, headers: &[], time };
+    let (buffer, nanoseconds) = (&mut BytesMut::new(), Timestamp(1_800_000_000_000_000_000));
+    assert!(at(nanoseconds).encode(buffer).unwrap_err().to_string().contains("wrong unit"));
+    assert_eq!(at(nanoseconds).encode_copy(buffer).unwrap().time(), nanoseconds);
+    assert_eq!(at(Timestamp::LATEST).encode(buffer).unwrap().time(), Timestamp::LATEST);
+}

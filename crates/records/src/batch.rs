@@ -10,6 +10,7 @@
 
 use std::borrow::Cow;
 
+use anabranch_model::Timestamp;
 use anabranch_model::{Checksum, MAX_PAYLOAD_BYTES};
 use bytes::{BufMut, Bytes, BytesMut};
 
@@ -50,6 +51,8 @@ pub enum Flaw {
     TooLarge,
     #[error("a batch's records are over the limit of {MAX_UNPACKED_BYTES} bytes once they are decompressed")]
     UnpacksTooLarge,
+    #[error("a record is dated after the year 9999; give its timestamp in milliseconds")]
+    WrongTimeUnit,
     #[error("a batch is not valid, since {0}")]
     Invalid(&'static str),
 }
@@ -126,6 +129,9 @@ impl Batch {
         }
         let counts = [batch.int(COUNT_AT).into(), batch.offsets()];
         require(counts == [i64::from(count); 2], "it has another number of records than it says")?;
+        if latest_ms > (Timestamp::LATEST.0 / 1000) as i64 {
+            return Err(Flaw::WrongTimeUnit);
+        }
         if latest_ms == batch.latest_time_ms() {
             return Ok(batch);
         }

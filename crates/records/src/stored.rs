@@ -43,7 +43,7 @@ impl StoredBatch {
         let header = link.as_ref().map(|link| (LINK, &link[..]));
         let (key, payload) = (self.partition.routing_key(), self.batch.padded());
         NewEvent { key, payload: Some(&payload), headers: header.as_slice(), time }
-            .encode(&mut BytesMut::new())
+            .encode_copy(&mut BytesMut::new())
     }
 
     /// Where it begins, if the partition's earlier batches end at `end`.

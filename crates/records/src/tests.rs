@@ -161,3 +161,14 @@ fn a_thinned_batch_keeps_its_codec_its_offsets_and_its_records_deltas() {
         assert_eq!(Batch::parse(emptied.bytes().clone()), Ok(emptied));
     }
 }
+
+#[test]
+fn a_producers_time_in_the_wrong_unit_is_refused() {
+    let dated = |time_ms| {
+        let mut bytes = Batch::header(0, 1, [time_ms, -1]);
+        bytes.put_slice(&records(&[b"value"]));
+        Batch::from_producer(Batch::finish(bytes).bytes().clone()).map(|batch| batch.latest_time_ms())
+    };
+    assert_eq!(dated(1_800_000_000_000), Ok(1_800_000_000_000));
+    assert_eq!(dated(1_800_000_000_000_000), Err(Flaw::WrongTimeUnit));
+}

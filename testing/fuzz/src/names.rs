@@ -11,7 +11,7 @@ use crate::Dice;
 use crate::texts::garble;
 
 const EVENTS: [&str; 3] = [
-    r#"{"key": "k\ud83c\udf0a", "data": [[1e400]], "time_us": 18446744073709551615, "sequence": 1}"#,
+    r#"{"key": "k\ud83c\udf0a", "data": [[1e400]], "time_us": 18446744073709551615, "sequence": 1, "stored": 0}"#,
     r#"{"key_base64": "/w==", "data_base64": "AA==", "headers": [{"name": "n", "value": "\u0000"}]}"#,
     r#"{"key": "", "tombstone": true, "stored": {"offset": 0}}"#,
 ];

@@ -18,7 +18,8 @@ pub fn values(mut dice: Dice) {
 }
 
 fn event(dice: &mut Dice) {
-    let event = Event::encode(&mut BytesMut::new(), dice.bytes(8), dice.bytes(32), Timestamp(dice.edge()));
+    let (key, payload, time) = (dice.bytes(8), Some(dice.bytes(32)), Timestamp(dice.edge()));
+    let event = NewEvent { key, payload, headers: &[], time }.encode_copy(&mut BytesMut::new());
     let original = event.expect("it is small").encoded().clone();
     let mut bytes = original.to_vec();
     dice.spoil(&mut bytes);

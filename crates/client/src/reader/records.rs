@@ -114,7 +114,7 @@ impl Unpacker {
                     Vec::from_iter(record.headers().map(|(name, value)| (name, value.unwrap_or_default())));
                 let time = record.time_in(batch.time);
                 NewEvent { key, payload: record.value.as_deref(), headers: &headers, time }
-                    .encode(&mut self.buffer)
+                    .encode_copy(&mut self.buffer)
             };
             let is_wanted = index >= batch.passed && self.key.as_ref().is_none_or(|wanted| wanted == key);
             let event = is_wanted.then(encode).transpose();
