@@ -119,6 +119,25 @@ fn events_that_were_just_written_count_as_a_stopped_groups_unread_ones() {
 }
 
 #[test]
+fn a_limit_of_age_that_leaves_a_stopped_group_a_month_needs_no_force() {
+    run(1, async |cluster| {
+        let (stream, day) = (cluster.stream("in", 2).await, 24 * 3600 * SECOND);
+        stop_at_the_tail(&stream).await;
+        write(&stream, 0..1).await;
+        cluster.world.sleep(10 * SECOND).await;
+        assert_refused(
+            stream.configure(keeping_for(30 * day + 5 * SECOND)).await,
+            "group ledger has yet to read",
+        );
+        stream.configure(keeping_for(7 * 365 * day)).await.unwrap();
+        stream.configure(keeping_for(31 * day)).await.unwrap();
+        assert_refused(stream.configure(keeping_for(29 * day)).await, "group ledger has yet to read");
+        stream.configure_with(keeping_for(day), Force::Yes).await.unwrap();
+        stream.configure(keeping_for(2 * day)).await.unwrap();
+    });
+}
+
+#[test]
 fn a_group_that_has_read_everything_needs_no_force_after_scales() {
     run(1, async |cluster| {
         let (stream, _) = streams(&cluster).await;

@@ -13,6 +13,7 @@ use super::lag::Unread;
 use super::position::{MAX_STEPS, spots_within};
 use super::removal::{Removal, Removed};
 use super::{Clock, Record, State, Stream};
+use crate::tuning::STOPPED_GROUP_GRACE;
 
 /// A refusal is remembered with its request, so it names no more groups than this.
 const MAX_NAMED_GROUPS: usize = 8;
@@ -144,7 +145,7 @@ impl State {
         }
     }
 
-    /// A group without workers will not catch up, so neither compaction nor any lower age keeps what it has left.
+    /// A group without workers is not catching up, so what it has left must stay for [`STOPPED_GROUP_GRACE`] at least.
     fn losses_of_events(
         &self,
         stream: &Stream,
@@ -173,6 +174,12 @@ impl State {
             ),
             Tightening::Compaction => (None, Some(tail.clone()), None, "compaction"),
         };
+        let spare_age = match tightening {
+            Tightening::Retention(limits) => limits.age.and_then(|age| age.checked_sub(STOPPED_GROUP_GRACE)),
+            Tightening::Compaction => None,
+        };
+        let lasting_from =
+            spare_age.map_or_else(|| tail.clone(), |age| self.younger_from(stream, age, tail, now));
         let (mut unread, mut steps_left) = (Unread::new(streams, stream), MAX_STEPS);
         for (group, committed, has_workers) in self.groups.readers_of(id) {
             let mut is_behind = |cut: &Position| streams.is_behind(committed, cut, &mut steps_left);
@@ -183,7 +190,9 @@ impl State {
             };
             let is_outside = new_head.as_ref().is_some_and(&mut is_behind) || kept_bytes.is_some_and(exceeds);
             if is_outside
-                || safe_from.as_ref().is_some_and(|cut| is_behind(if has_workers { cut } else { tail }))
+                || safe_from
+                    .as_ref()
+                    .is_some_and(|cut| is_behind(if has_workers { cut } else { &lasting_from }))
             {
                 let loss = format!("has yet to read events of {} that {cause} could delete", stream.name);
                 losses.add(group, &loss, is_outside || !has_workers);
