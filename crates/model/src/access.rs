@@ -12,6 +12,8 @@ use crate::{ClientName, Error, Result, StreamName, TokenId, WriterId, WriterName
 const SECRET_PREFIX: &str = "anb_";
 /// Kafka's listeners keep every client's groups and offsets in such streams, so no right to a mere prefix reaches them.
 const LISTENERS_PREFIX: &str = "kafka-listeners.";
+/// Ends a grant's prefix that must be the whole name. No name has it, so to an earlier release that grant gives nothing.
+const END_OF_NAME: char = '$';
 const SECRET_BYTES: usize = 32;
 
 /// A token as its bearer has it. It cannot be printed or encoded by accident.
@@ -104,7 +106,7 @@ impl fmt::Display for Right {
     }
 }
 
-/// A right to every stream whose name starts with `prefix`.
+/// A right to every stream whose name starts with `prefix`, or [to one stream](Grant::to_stream).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     pub right: Right,
@@ -112,6 +114,24 @@ pub struct Grant {
 }
 
 impl Grant {
+    /// A right to the stream of this name, and to no other.
+    pub fn to_stream(right: Right, stream: &StreamName) -> Self {
+        Self { right, prefix: format!("{stream}{END_OF_NAME}") }
+    }
+
+    /// The only stream that it covers, if it names one.
+    pub fn stream(&self) -> Option<&str> {
+        self.prefix.strip_suffix(END_OF_NAME)
+    }
+
+    fn covers(&self, stream: &str) -> bool {
+        self.stream().map_or_else(|| stream.starts_with(&self.prefix), |only| stream == only)
+    }
+
+    fn names(&self, stream: &StreamName) -> bool {
+        self.stream().unwrap_or(&self.prefix) == stream.as_str()
+    }
+
     fn includes(&self, right: Right) -> bool {
         [right, Right::Admin].contains(&self.right)
     }
@@ -130,7 +150,7 @@ impl Principal {
         if stream.as_changelog().is_some() {
             return self.may(Right::Read, stream) || self.may(Right::Monitor, stream);
         }
-        self.grants.iter().any(|grant| stream.as_str().starts_with(&grant.prefix))
+        self.grants.iter().any(|grant| grant.covers(stream.as_str()))
     }
 
     /// A group's changelog is open to whoever may use the group: its owner, and its sources' administrators. If it was
@@ -143,7 +163,7 @@ impl Principal {
         let on_sources = |right| changelog.sources().all(|source| self.is_granted(right, source));
         let is_owner = match changelog.owner {
             Some(owner) => owner == self.client.as_str(),
-            None => self.grants.iter().any(|it| it.includes(Right::Write) && it.prefix == stream.as_str()),
+            None => self.grants.iter().any(|it| it.includes(Right::Write) && it.names(stream)),
         };
         match right {
             Right::Read | Right::Write if is_owner => on_sources(Right::Read),
@@ -153,7 +173,7 @@ impl Principal {
     }
 
     fn is_granted(&self, right: Right, stream: &str) -> bool {
-        self.grants.iter().any(|grant| grant.includes(right) && stream.starts_with(&grant.prefix))
+        self.grants.iter().any(|grant| grant.includes(right) && grant.covers(stream))
     }
 
     pub fn may_read_some_stream(&self) -> bool {

@@ -90,6 +90,19 @@ mod tests {
     }
 
     #[test]
+    fn a_right_to_one_stream_reaches_its_groups_state_and_no_other_stream() {
+        let own = [(Read, "payments$")];
+        assert_eq!(rights("fraud", &own, "payments"), [Read]);
+        assert_eq!(rights("fraud", &own, "state~balances~payments@fraud"), [Read, Write]);
+        for other in ["payment", "payments-pii", "state~balances~payments-pii@fraud"] {
+            assert_eq!(rights("fraud", &own, other), []);
+        }
+        let name = "state~balances~payments";
+        assert_eq!(rights("other", &[own[0], (Write, &format!("{name}$"))], name), [Read, Write]);
+        assert_eq!(rights("other", &[(Admin, "$"), (Admin, "kafka-listeners.a$")], "kafka-listeners.a"), []);
+    }
+
+    #[test]
     fn only_whole_names_of_changelogs_are_stream_names() {
         for text in [
             "state~",

@@ -31,17 +31,17 @@ enum Action {
         /// Whose it is. Tokens of one client share its writer names, transactions and groups
         client: ClientName,
 
-        /// Lets it read the streams whose names start like this, as in 'payments.*'
-        #[arg(long, value_name = "PREFIX*", value_parser = prefix)]
-        read: Vec<String>,
+        /// Lets it read one stream, or all whose names start alike, as in 'payments.*'
+        #[arg(long, value_name = "STREAM|PREFIX*", value_parser = streams)]
+        read: Vec<Streams>,
 
         /// Lets it write to them
-        #[arg(long, value_name = "PREFIX*", value_parser = prefix)]
-        write: Vec<String>,
+        #[arg(long, value_name = "STREAM|PREFIX*", value_parser = streams)]
+        write: Vec<Streams>,
 
         /// Lets it read, write, create, scale and delete them. For '*', it also administers the cluster
-        #[arg(long, value_name = "PREFIX*", value_parser = prefix)]
-        admin: Vec<String>,
+        #[arg(long, value_name = "STREAM|PREFIX*", value_parser = streams)]
+        admin: Vec<Streams>,
 
         /// Lets it see the cluster's status, metrics and streams' descriptions, but no events
         #[arg(long)]
@@ -87,9 +87,9 @@ pub fn run(settings: &Settings) -> Result<()> {
     settings.client.run(async |env, cluster, output| match &settings.action {
         Action::Create { client, read, write, admin, monitor, expires_in } => {
             let rights = [(Right::Read, read), (Right::Write, write), (Right::Admin, admin)];
-            let grants = rights.into_iter().flat_map(|(right, prefixes)| {
-                prefixes.iter().map(move |prefix| Grant { right, prefix: prefix.clone() })
-            });
+            let grants = rights
+                .into_iter()
+                .flat_map(|(right, all)| all.iter().map(move |streams| streams.grant(right)));
             let grants =
                 grants.chain(monitor.then(|| Grant { right: Right::Monitor, prefix: String::new() }));
             let principal = Principal { client: client.clone(), grants: grants.collect() };
@@ -107,6 +107,11 @@ pub fn run(settings: &Settings) -> Result<()> {
             let json = |token: &TokenDescription| {
                 let mut json = json!(token);
                 json["id"] = json!(token.id.to_string());
+                for (at, grant) in token.principal.grants.iter().enumerate() {
+                    if let Some(stream) = grant.stream() {
+                        json["principal"]["grants"][at] = json!({ "right": grant.right, "stream": stream });
+                    }
+                }
                 json
             };
             output.list(&cluster.tokens().await?, json, "ID\tCLIENT\tRIGHTS\tCREATED\tSTATE", |token| {
@@ -143,7 +148,10 @@ fn row(
     TokenDescription { id, principal, created, expires, revoked, suspended }: &TokenDescription,
     now: Timestamp,
 ) -> String {
-    let rights = principal.grants.iter().map(|grant| format!("{} {}*", grant.right, grant.prefix));
+    let rights = principal.grants.iter().map(|grant| match grant.stream() {
+        Some(stream) => format!("{} {stream}", grant.right),
+        None => format!("{} {}*", grant.right, grant.prefix),
+    });
     let state = match (revoked, *expires) {
         (true, _) => "revoked".into(),
         (false, end) if *suspended && end.is_none_or(|end| now < end) => "suspended".into(),
@@ -153,13 +161,27 @@ fn row(
     format!("{id}\t{}\t{}\t{}\t{state}", principal.client, joined(rights, ", "), time(*created))
 }
 
-/// The star is required, so that no one takes a prefix for the name of one stream.
-fn prefix(text: &str) -> Result<String> {
-    let prefix = text.strip_suffix('*').context("end it with a *, as it covers every name that starts so")?;
+#[derive(Clone)]
+enum Streams {
+    One(StreamName),
+    StartingWith(String),
+}
+
+impl Streams {
+    fn grant(&self, right: Right) -> Grant {
+        match self {
+            Self::One(stream) => Grant::to_stream(right, stream),
+            Self::StartingWith(prefix) => Grant { right, prefix: prefix.clone() },
+        }
+    }
+}
+
+fn streams(text: &str) -> Result<Streams> {
+    let Some(prefix) = text.strip_suffix('*') else { return Ok(Streams::One(text.parse()?)) };
     if !prefix.is_empty() {
         prefix.parse::<StreamName>()?;
     }
-    Ok(prefix.into())
+    Ok(Streams::StartingWith(prefix.into()))
 }
 
 fn lifetime(text: &str) -> Result<Duration> {

@@ -69,6 +69,20 @@ fn every_call_is_refused_with_a_missing_wrong_revoked_or_too_weak_token() {
 }
 
 #[test]
+fn a_right_to_one_stream_opens_no_other_over_http() {
+    let site = secure_site();
+    let api = showing(&site, Role::Host, Some(&token(&site, "ann", Right::Admin, "s$").reveal()));
+    for name in ["s", "s2"] {
+        site.create_stream(name, Default::default()).unwrap();
+    }
+    for request in ["POST /NAME/events", "GET /NAME/events", "DELETE /NAME"] {
+        let body = if request.starts_with("POST") { "x" } else { "" };
+        api.fails(&request.replace("NAME", "s2"), body, 403, "refused");
+        api.succeeds(&request.replace("NAME", "s"), body);
+    }
+}
+
+#[test]
 fn metrics_and_the_status_page_are_for_monitors_and_administrators() {
     let site = secure_site();
     site.create_stream("payments", Default::default()).unwrap();

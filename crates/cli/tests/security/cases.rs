@@ -32,13 +32,17 @@ pub enum Holder {
     Neighbour,
     /// Another client, which administers the stream.
     Keeper,
+    /// Another client, which administers the stream by its whole name.
+    Named,
+    /// It has every right to one stream, whose name begins this one's.
+    Namesake,
     /// Another client, which only monitors.
     Watcher,
     Root,
 }
 
 impl Holder {
-    pub const ALL: &[Self] = &[Reader, Writer, Elsewhere, Neighbour, Keeper, Watcher, Root];
+    pub const ALL: &[Self] = &[Reader, Writer, Elsewhere, Namesake, Neighbour, Keeper, Named, Watcher, Root];
 
     pub async fn token(self, rig: &Rig) -> anyhow::Result<Secret> {
         match self {
@@ -47,19 +51,21 @@ impl Holder {
             Elsewhere => rig.token("owner", &[(Right::Admin, "payments."), (Right::Admin, "ay")]).await,
             Neighbour => rig.token("neighbour", &[(Right::Read, ""), (Right::Write, "")]).await,
             Keeper => rig.token("keeper", &[(Right::Admin, "pay")]).await,
+            Named => rig.token("keeper", &[(Right::Admin, "payments$")]).await,
+            Namesake => rig.token("owner", &[(Right::Admin, "pay$")]).await,
             Watcher => rig.token("watcher", &[(Right::Monitor, "")]).await,
             Root => rig.token("root", &[(Right::Admin, "")]).await,
         }
     }
 }
 
-const READERS: &[Holder] = &[Reader, Neighbour, Keeper, Root];
-const WRITERS: &[Holder] = &[Writer, Neighbour, Keeper, Root];
-const USERS: &[Holder] = &[Reader, Writer, Neighbour, Keeper, Watcher, Root];
-const ADMINS: &[Holder] = &[Keeper, Root];
-const BEGINNERS: &[Holder] = &[Reader, Writer, Elsewhere, Neighbour, Keeper, Root];
-const OF_TXN: &[Holder] = &[Reader, Writer, Elsewhere, Root];
-const OF_GROUP: &[Holder] = &[Reader, Keeper, Root];
+const READERS: &[Holder] = &[Reader, Neighbour, Keeper, Named, Root];
+const WRITERS: &[Holder] = &[Writer, Neighbour, Keeper, Named, Root];
+const USERS: &[Holder] = &[Reader, Writer, Neighbour, Keeper, Named, Watcher, Root];
+const ADMINS: &[Holder] = &[Keeper, Named, Root];
+const BEGINNERS: &[Holder] = &[Reader, Writer, Elsewhere, Namesake, Neighbour, Keeper, Named, Root];
+const OF_TXN: &[Holder] = &[Reader, Writer, Elsewhere, Namesake, Root];
+const OF_GROUP: &[Holder] = &[Reader, Keeper, Named, Root];
 
 pub type Case = (Request, &'static [Holder]);
 

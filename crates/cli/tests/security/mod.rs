@@ -11,6 +11,7 @@ mod every_call;
 mod lapsed_rights;
 mod loaded_state;
 mod neighbours;
+mod one_stream;
 pub mod raw;
 mod read_only;
 mod renewed_certificates;

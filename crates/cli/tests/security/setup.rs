@@ -59,7 +59,14 @@ fn up_secure_prints_all_that_is_needed_and_tokens_are_created_listed_and_revoked
     };
     run(folder, &as_ann, "read greetings")?;
     fails(&as_ann, "token list", "lacks the admin right");
-    fails(&exports, "token create bob --read greetings", "end it with a *");
+    fails(&exports, "token create bob --read greet*ings", "not a valid stream name");
+    run(folder, &exports, "stream create greetings-private")?;
+    let narrow = run(folder, &exports, "token create bob --read greetings")?;
+    let as_bob = [address, ca, ("ANABRANCH_TOKEN", &narrow)];
+    run(folder, &as_bob, "read greetings")?;
+    fails(&as_bob, "read greetings-private", "no right to the stream");
+    assert!(run(folder, &exports, "token list")?.contains("read greetings "));
+    assert!(run(folder, &exports, "token list --json")?.contains(r#""stream":"greetings""#));
     fails(&[address], "read greetings", "the cluster is secure");
     fails(&[address, as_ann[2]], "read greetings", "only sent over TLS");
     run(folder, &[], "certs other")?;

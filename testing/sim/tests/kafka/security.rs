@@ -122,6 +122,22 @@ fn each_call_about_a_topic_needs_its_right() {
 }
 
 #[test]
+fn a_right_to_one_topic_opens_no_other() {
+    World::run(1, |world| async move {
+        let site = secure_site(&world).await;
+        for (name, expected) in [("ord", Err(TopicAuthorizationFailed)), (TOPIC, Ok(()))] {
+            let grants = vec![Grant::to_stream(Right::Admin, &name.parse().unwrap())];
+            let principal = Principal { client: "client".parse().unwrap(), grants };
+            let mut it = site.bearer(&site.rig.client.create_token(principal).await.unwrap()).await.unwrap();
+            assert_eq!(it.produce(TOPIC, 0, numbered(0, 0..1)).await.unwrap().map(drop), expected);
+            assert_eq!(it.fetch(&fetch_request(TOPIC, 0, 0, 1)).await.unwrap().map(drop), expected);
+            let created = it.call(&creation("orders-2", 1, &[]), 6).await.unwrap();
+            assert_eq!(answer(created.topics[0].error_code), Err(TopicAuthorizationFailed));
+        }
+    });
+}
+
+#[test]
 fn a_group_belongs_to_the_first_client_that_uses_it() {
     World::run(1, |world| async move {
         let site = secure_site(&world).await;
