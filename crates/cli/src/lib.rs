@@ -9,6 +9,7 @@ mod import;
 mod input;
 mod kafka;
 mod logs;
+mod memory_limit;
 pub mod node;
 pub mod output;
 mod paths;

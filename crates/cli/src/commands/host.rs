@@ -13,7 +13,7 @@ use clap::{Args, value_parser};
 use crate::kafka::KafkaArgs;
 use crate::logs::LogArgs;
 use crate::node::{NodeArgs, RegistryArgs, announce, while_current};
-use crate::units;
+use crate::{memory_limit, units};
 
 const MIN_MEMORY_BYTES: u64 = 100_000_000;
 /// A host with less has no room for what the allocator would hold to save CPU.
@@ -31,7 +31,7 @@ pub struct Settings {
     #[arg(long, value_name = "LOCATION")]
     long_term: Location,
 
-    /// The most memory to use. By default, 4GB
+    /// The most memory to use. By default, 4GB, or two thirds of its container's limit if that is less
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     memory: Option<u64>,
 
@@ -91,7 +91,9 @@ pub struct Settings {
 
 pub fn run(settings: &Settings) -> Result<()> {
     let defaults = anabranch_host::Settings { log: settings.logs.settings(), ..Default::default() };
-    let memory_bytes = settings.memory.unwrap_or(defaults.memory_bytes);
+    let (usual_bytes, limit_bytes) = (defaults.memory_bytes, memory_limit::limit_bytes());
+    let default_bytes = memory_limit::fitted(usual_bytes, limit_bytes).max(MIN_MEMORY_BYTES);
+    let memory_bytes = settings.memory.unwrap_or(default_bytes);
     let defaults = defaults.within(memory_bytes - settings.kafka.memory_bytes(memory_bytes));
     let chosen = anabranch_host::Settings {
         containers: settings.containers,
@@ -114,6 +116,19 @@ pub fn run(settings: &Settings) -> Result<()> {
     let most_threads = (memory_bytes / MEMORY_BYTES_PER_THREAD).min(MOST_THREADS) as usize;
     let most_threads = NonZeroUsize::new(most_threads).unwrap_or(NonZeroUsize::MIN);
     settings.node.run_on_cores(most_threads, async |env, threads| {
+        match limit_bytes {
+            Some(limit_bytes) if memory_bytes > limit_bytes => {
+                tracing::warn!(
+                    memory_bytes,
+                    limit_bytes,
+                    "--memory is more than this process may use, so it may be killed"
+                );
+            }
+            _ if memory_bytes < usual_bytes && settings.memory.is_none() => {
+                tracing::info!(memory_bytes, limit_bytes, "--memory is lowered to fit this process's limit");
+            }
+            _ => {}
+        }
         #[cfg(target_os = "linux")]
         if memory_bytes >= 2 * AMPLE_MEMORY_BYTES {
             use anabranch_platform::Timing::{Acknowledgement, TransactionWrite};
