@@ -24,4 +24,4 @@ Always dialling the last address at once would be simpler, but the first connect
 
 - A name's first use by a node or a client still waits for the name server.
 - While lookups are slow, a name that has moved leads to its old address until one more lookup has ended.
-- With no name server at all, new connections fail once a lookup has failed.
+- With no name server at all, new connections failed once a lookup had failed. [They now keep the last address](../small-traps.md).

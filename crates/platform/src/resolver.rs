@@ -10,11 +10,12 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use anabranch_model::Address;
+use dns_lookup::{AddrInfoHints, LookupErrorKind};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
@@ -22,6 +23,9 @@ use parking_lot::{Mutex, RwLock};
 
 /// Far more than a sound name server takes, and far less than a connection is given.
 const LATE_AFTER: Duration = Duration::from_millis(100);
+
+/// The kind of error that says nothing about the name, since no name server has answered.
+const UNANSWERED: io::ErrorKind = io::ErrorKind::ResourceBusy;
 
 type LookUp = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
 /// Each with when its lookup began. No one waits for the lock, which a process that has forked may find held for ever.
@@ -38,7 +42,7 @@ pub struct Resolver {
 
 #[derive(Default)]
 struct Name {
-    /// `None` after a failure too, since the address of a name that is gone may pass to another machine.
+    /// `None` once a name server has denied the name, since its address may pass to another machine.
     last_found: Option<Vec<SocketAddr>>,
     under_way: Option<Lookup>,
 }
@@ -51,10 +55,7 @@ struct Lookup {
 
 impl Resolver {
     pub fn of_system() -> Self {
-        Self {
-            answers: SYSTEMS_ANSWERS.clone(),
-            ..Self::new(|name| Ok((name, 0).to_socket_addrs()?.collect()))
-        }
+        Self { answers: SYSTEMS_ANSWERS.clone(), ..Self::new(ask_the_system) }
     }
 
     fn new(look_up: impl Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync + 'static) -> Self {
@@ -100,7 +101,10 @@ impl Resolver {
         let (Self { look_up, answers, names }, (sender, answer)) = (self.clone(), oneshot::channel());
         let began = Instant::now();
         std::thread::Builder::new().name("name-lookup".into()).spawn(move || {
-            let found = look_up(&name).map_err(Arc::new);
+            let found = look_up(&name).or_else(|error| {
+                let last_found = names.lock().get(&name).and_then(|it| it.last_found.clone());
+                last_found.filter(|_| error.kind() == UNANSWERED).ok_or(Arc::new(error))
+            });
             if let Some(mut answers) = answers.try_write() {
                 match found.as_ref().ok().and_then(|all| for_datagrams(all)) {
                     Some(found) => answers.insert(name.clone(), (found, began)),
@@ -111,6 +115,18 @@ impl Resolver {
             sender.send(found).ok();
         })?;
         Ok(Lookup { late_at: began + LATE_AFTER, answer: answer.shared() })
+    }
+}
+
+/// The standard library would not say whether a failure is temporary.
+fn ask_the_system(name: &str) -> io::Result<Vec<SocketAddr>> {
+    let hints = AddrInfoHints { socktype: libc::SOCK_STREAM, ..AddrInfoHints::default() };
+    match dns_lookup::getaddrinfo(Some(name), None, Some(hints)) {
+        Ok(found) => found.map(|it| Ok(it?.sockaddr)).collect(),
+        Err(error) if matches!(error.kind(), LookupErrorKind::Again) => {
+            Err(io::Error::new(UNANSWERED, io::Error::from(error)))
+        }
+        Err(error) => Err(error.into()),
     }
 }
 
@@ -184,6 +200,16 @@ mod tests {
         rig.answer_late(Some(1)).await;
         rig.answer_late(None).await;
         assert!(tokio::time::timeout(2 * LATE_AFTER, rig.0.find("node.test")).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_name_keeps_its_address_while_no_name_server_answers() {
+        let answers = Mutex::new([Err(UNANSWERED), Ok(1), Err(UNANSWERED), Err(UNANSWERED)].into_iter());
+        let resolver = Resolver::new(move |_| Ok(at(answers.lock().next().unwrap_or(Err(UNANSWERED))?, 0)));
+        assert!(resolver.find("node.test").await.is_err());
+        for _ in 0..3 {
+            assert_eq!(resolver.find("node.test").await.unwrap(), at(1, 0));
+        }
     }
 
     #[tokio::test]

@@ -6,6 +6,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -70,8 +71,9 @@ impl Directory {
 
     /// Refuses only a path that is a mistake. A mount that hangs or fails is opened by the first call that finds it sound.
     pub async fn open_despite_outage(env: &Env, path: &Path) -> Result<Self> {
-        use ErrorKind::{AlreadyExists, NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
-        let mistakes = [AlreadyExists, NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem];
+        use ErrorKind::{AlreadyExists, NotADirectory, PermissionDenied, ReadOnlyFilesystem};
+        // A folder that is merely missing is created. One that is still not found is how autofs reports a failed mount.
+        let mistakes = [AlreadyExists, NotADirectory, PermissionDenied, ReadOnlyFilesystem];
         let directory = Self::new(path);
         let opened = env.timeout(CHECK_TIMEOUT, directory.run(|_| Ok(()))).await;
         match opened.unwrap_or_else(|| Err(ErrorKind::TimedOut.into())) {
@@ -163,7 +165,10 @@ fn create_folder(path: &Path) -> io::Result<PathBuf> {
     fs::exists(path)?;
     fs::create_dir_all(path)?;
     let resolved = path.canonicalize()?;
-    sync_folders(resolved.ancestors().filter(|folder| File::open(folder).is_ok()))?;
+    for folder in resolved.ancestors().filter_map(|folder| File::open(folder).ok()) {
+        let is_mounted_above = || Ok(folder.metadata()?.dev() != resolved.metadata()?.dev());
+        folder.sync_all().or_else(|error| excuse_sync(error, is_mounted_above))?;
+    }
     Ok(resolved)
 }
 
@@ -229,10 +234,19 @@ fn list_files_beside(root: &Path, witness: &Witness, prefix: &str) -> io::Result
     Ok(Some(sizes(files.into_iter().map(|(name, bytes)| (format!("{above}{name}"), bytes)), prefix)))
 }
 
-fn sync_folders(folders: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<()> {
-    folders.into_iter().try_for_each(|folder| match File::open(folder)?.sync_all() {
-        // A read-only file system has nothing to sync, and may say so with an error.
-        Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
-        synced => synced,
-    })
+/// A read-only file system has nothing to sync, and may say so with an error. But one that has just failed calls itself
+/// read-only too, so that is believed only of another file system than the folder's own.
+fn excuse_sync(error: io::Error, is_mounted_above: impl FnOnce() -> io::Result<bool>) -> io::Result<()> {
+    match error.kind() {
+        ErrorKind::InvalidInput => Ok(()),
+        ErrorKind::ReadOnlyFilesystem if is_mounted_above()? => Ok(()),
+        _ => Err(error),
+    }
+}
+
+#[test]
+fn a_read_only_file_system_is_excused_only_above_the_folders_own() {
+    let excuses = |kind: ErrorKind| [true, false].map(|above| excuse_sync(kind.into(), || Ok(above)).is_ok());
+    assert_eq!(excuses(ErrorKind::ReadOnlyFilesystem), [true, false]);
+    assert_eq!(excuses(ErrorKind::StorageFull), [false, false]);
 }

@@ -54,3 +54,12 @@ async fn a_path_that_cannot_be_a_folder_is_no_outage() {
         assert!(matches!(opened, Err(Error::Invalid(_))));
     }
 }
+
+/// No folder can be made in `/proc`, which says "not found", as autofs does of a mount that has failed.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_folder_that_is_not_found_even_to_create_it_is_an_outage() {
+    let location = Location::Directory("/proc/no-such-mount/objects".into());
+    let store = location.connect_despite_outage(&Env::real()).await.unwrap();
+    assert!(matches!(store.list("").await, Err(Error::Unavailable(_))));
+}

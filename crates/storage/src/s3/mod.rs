@@ -57,6 +57,8 @@ pub(crate) struct S3 {
     put_timeouts: PutTimeouts,
     staging: Staging,
     prefix: Path,
+    /// A directory bucket, which lists only whole folders.
+    lists_only_folders: bool,
 }
 
 impl S3 {
@@ -83,8 +85,9 @@ impl S3 {
             settings.clone().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), longest);
         let for_single_tries =
             for_uploads.clone().with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-        let prefix = Path::from(prefix);
+        let (prefix, bucket) = (Path::from(prefix), settings.get_config_value(&AmazonS3ConfigKey::Bucket));
         Ok(Self {
+            lists_only_folders: bucket.is_some_and(|name| name.ends_with("--x-s3")),
             env: env.clone(),
             client: RegionalClient::new(settings, &region)?,
             upload_client: RegionalClient::new(for_uploads, &region)?,
@@ -193,6 +196,9 @@ impl S3 {
         let mut start = String::from(self.key(prefix));
         if !start.is_empty() && (prefix.is_empty() || prefix.ends_with('/')) {
             start.push('/');
+        }
+        if self.lists_only_folders {
+            start.truncate(start.rfind('/').map_or(0, |at| at + 1));
         }
         let (objects, next) = self.page(&start, token).await?;
         let named = |object: ObjectMeta| {

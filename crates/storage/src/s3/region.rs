@@ -40,7 +40,8 @@ impl RegionalClient {
         if let Some(region) = named
             && built.0.get_config_value(&AmazonS3ConfigKey::Region).as_ref() != Some(&region)
         {
-            built.0 = built.0.clone().with_region(&region);
+            // New credentials would be sought from that region's STS, which a private network may not reach.
+            built.0 = built.0.clone().with_region(&region).with_credentials(built.1.credentials().clone());
             match built.0.clone().build() {
                 Ok(client) => built.1 = client,
                 Err(error) => tracing::warn!(region, %error, "cannot follow a bucket to its region"),
@@ -48,4 +49,15 @@ impl RegionalClient {
         }
         built.1.clone()
     }
+}
+
+#[tokio::test]
+async fn a_client_keeps_its_source_of_credentials_in_another_region() {
+    let settings = AmazonS3Builder::new().with_endpoint("http://127.0.0.1:1").with_bucket_name("bucket");
+    let settings = settings.with_access_key_id("dummy").with_secret_access_key("dummy");
+    let s3 = super::S3::new(&anabranch_platform::Env::real(), settings, "").unwrap();
+    let first = s3.client.get();
+    s3.client.named.note_refusal(&HeaderMap::new(), Some("eu-north-1"));
+    assert!(Arc::ptr_eq(s3.client.get().credentials(), first.credentials()));
+    assert_eq!(s3.client.built.lock().0.get_config_value(&AmazonS3ConfigKey::Region).unwrap(), "eu-north-1");
 }

@@ -307,3 +307,16 @@ fn the_stores_name_is_looked_up_apart_from_the_threads_for_files() {
         assert!(matches!(listing, Some(Ok(_))), "{listing:?}");
     });
 }
+
+#[tokio::test]
+async fn a_directory_bucket_is_asked_only_for_whole_folders() {
+    let (fake, ordinary) = start();
+    for name in ["c/ab", "c/ac", "c/b"] {
+        ordinary.put(name, vec!["bytes".into()]).await.unwrap();
+    }
+    fake.hook(|it| (!it.key.ends_with('/')).then(|| error(400, "InvalidRequest")));
+    let settings = AmazonS3Builder::new().with_endpoint(&fake.url).with_allow_http(true);
+    let settings = settings.with_access_key_id("dummy").with_secret_access_key("dummy");
+    let s3 = S3::new(&Env::real(), settings.with_bucket_name("b--usw2-az1--x-s3"), "p").unwrap();
+    assert_eq!(Vec::from_iter(Bucket::new(s3).list("c/a").await.unwrap().into_keys()), ["c/ab", "c/ac"]);
+}
