@@ -7,7 +7,7 @@ use std::io::{self, BufReader, Read};
 
 use anabranch_model::{MAX_KEY_BYTES, MAX_PAYLOAD_BYTES};
 use anabranch_platform::text;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::stream::{self, BoxStream, IntoAsyncRead};
 use futures::{AsyncBufReadExt, AsyncReadExt, StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
@@ -83,7 +83,10 @@ impl<'a> Input<'a> {
         record.clear();
         let mut input = (&mut self.bytes).take(MAX_RECORD_BYTES as u64);
         let bytes = match terminator {
-            Some(terminator) => input.read_until(terminator, record).await?,
+            Some(terminator) => input
+                .read_until(terminator, record)
+                .await
+                .with_context(|| format!("line {}", self.lines_read + 1))?,
             None => input.read_to_end(record).await?,
         };
         if self.format.is_text() {

@@ -8,6 +8,7 @@ pub mod exit;
 mod import;
 mod input;
 mod kafka;
+mod keyed;
 mod logs;
 mod memory_limit;
 pub mod node;

@@ -16,10 +16,11 @@ use futures::FutureExt;
 use serde_json::json;
 
 use crate::connection::ClientArgs;
-use crate::event_format::FormatArgs;
+use crate::event_format::{Format, FormatArgs};
 use crate::exit::PartlyDone;
 use crate::import::{CannotCompare, Import, InputChanged, UsedNumbers};
 use crate::input::{Input, Place};
+use crate::keyed::KeyedArgs;
 use crate::output::Output;
 use crate::units;
 
@@ -34,12 +35,17 @@ zero bytes and lines that end in CR alone. --zero and --raw take any bytes, and 
 
 --key-separator splits a line at the first separator. It does not parse CSV: quotes and spaces are kept, and a header is an event.
 
+--csv takes commas, semicolons, tabs or bars, as the header has them. Blank rows and repeats of the header are left out, and spaces
+round a key or a column's name are dropped. With --csv or --key-field, --json is only the form of the answer.
+
 With --json, each line is an object: {"key": "k", "data": "text"}. `data` may be any JSON value but
 null. For bytes that are not text there are `key_base64` and `data_base64`. `time_us` and `sequence` are optional.
 So are `"headers": [{"name": "n", "value": "text"}]`, and `"tombstone": true` in place of `data`.
 
 Examples:
   echo hello | anabranch write greetings
+  anabranch write payments --csv --key-column card --atomic < payments.csv
+  anabranch write payments --key-field card.id < payments.jsonl
   anabranch write payments --key-separator , --writer import-1 --resume < payments.txt
   anabranch write photos --key cat --raw < cat.jpg"#
 )]
@@ -61,6 +67,9 @@ pub struct Settings {
 
     #[command(flatten)]
     format: FormatArgs,
+
+    #[command(flatten)]
+    keyed: KeyedArgs,
 
     /// Number the events under this name, so that the command can be run again with --resume
     #[arg(long, group = "way", value_name = "NAME")]
@@ -107,6 +116,12 @@ pub struct Settings {
     client: ClientArgs,
 }
 
+impl Settings {
+    fn format(&self) -> Format<'_> {
+        self.format.format(self.client.json && !self.keyed.is_given())
+    }
+}
+
 fn header(text: &str) -> Result<(String, Vec<u8>)> {
     let (name, value) = text.split_once('=').context("write a header like trace=4bf9")?;
     Ok((name.into(), value.into()))
@@ -150,7 +165,7 @@ async fn write(
 ) -> Result<()> {
     let stream = client.stream(settings.stream.as_str()).await?;
     // A line's own key wins over the flag's, even if it is empty.
-    let may_lack_keys = settings.key.is_empty() || settings.format.format(settings.client.json).has_keys();
+    let may_lack_keys = settings.key.is_empty() || settings.format().has_keys();
     let needs_keys = may_lack_keys && stream.describe().await?.summary.compaction.is_some();
     if let Some((part, name)) = part.as_ref().zip(settings.part.as_ref()) {
         part.name_part(name.as_str()).await.with_context(|| format!("beginning part {name}"))?;
@@ -190,14 +205,18 @@ async fn copy(
     sink: &mut Sink,
     events: &mut u64,
 ) -> Result<()> {
-    let format = settings.format.format(settings.client.json);
+    let (format, mut keyed) = (settings.format(), settings.keyed.parser());
     let (mut input, mut buffer) = (Input::stdin(&format), BytesMut::new());
     let mut last = Sequence(settings.first_sequence.unwrap_or(1) - 1);
     while let Some((record, Place { line, first_blank_row })) = sink.wait_for(input.next()).await? {
         if let Sink::Named(import) = sink {
             import.first_blank_row = first_blank_row;
         }
-        let mut given = format.parse(record).with_context(|| format!("line {line}"))?;
+        let given = match &mut keyed {
+            Some(keyed) => keyed.parse(record, line)?,
+            None => Some(format.parse(record).with_context(|| format!("line {line}"))?),
+        };
+        let Some(mut given) = given else { continue };
         ensure!(given.sequence.is_none() || settings.writer.is_some(), "`sequence` needs --writer");
         last = given
             .sequence
@@ -207,7 +226,9 @@ async fn copy(
             (given.key, given.is_tombstone) = (Some(std::mem::take(&mut given.payload)), true);
         }
         given.headers.extend(settings.header.iter().cloned());
-        let event = given.encode(&mut buffer, settings.key.as_bytes(), env.wall_clock())?;
+        let event = given
+            .encode(&mut buffer, settings.key.as_bytes(), env.wall_clock())
+            .with_context(|| format!("line {line}"))?;
         ensure!(
             !(needs_keys && event.key().is_empty()),
             "line {line} has no key, so this compacted stream would keep it for ever; {}",
@@ -216,7 +237,7 @@ async fn copy(
         sink.write(last, event).await?;
         *events += 1;
     }
-    Ok(())
+    keyed.map_or(Ok(()), |keyed| keyed.finish())
 }
 
 enum Sink {

@@ -136,7 +136,7 @@ fn an_oversized_event_stops_the_writing_and_keeps_what_came_before() {
         &[4],
         input,
         "write s",
-        "event 2 (all before it are stored): a payload of 8388609 bytes is over the limit",
+        "event 2 (all before it are stored): line 2: a payload of 8388609 bytes is over the limit",
     );
     assert_eq!(shell.run("read s"), "before");
 }

@@ -123,3 +123,92 @@ fn joined_files_and_blank_rows_give_the_events_of_a_clean_file() {
     }
     assert_eq!(stored(&shell, "a\rb\n\nc", ""), b"=a\rb\0=\0=c\0");
 }
+
+const CSV: &str = " --csv --key-column card";
+
+#[test]
+fn csv_gives_the_same_events_however_it_was_delimited_quoted_and_saved() {
+    let shell = Shell::with_streams(&[]);
+    let events =
+        concat!(r#"é={"note":"a\n\n\"b\"","card":"é"}"#, "\0", r#"007={"note":"","card":"007"}"#, "\0");
+    let clean = "note,card\n\"a\n\n\"\"b\"\"\",é\n,007\n";
+    let others = [
+        "\"note\",\"card\"\n\"a\n\n\"\"b\"\"\",\"é\"\n\"\",\"007\"\n\"\",\"\"",
+        "\n,\nnote , card\n\"a\n\n\"\"b\"\"\",é\n,\n\u{feff}note,card\n,007\n\n",
+        "note,card,\n\"a\n\n\"\"b\"\"\",é,\n,007,\n",
+    ];
+    let delimited = [";", "\t", "|"].map(|it| clean.replace(',', it));
+    let others = others.map(String::from).into_iter().chain(delimited).map(String::into_bytes);
+    for input in forms_of(clean).into_iter().chain(others) {
+        assert_eq!(String::from_utf8_lossy(&stored(&shell, &input, CSV)), events, "{input:?}");
+    }
+    let odd_header = ";card;\"sum,\nnet\"\n0; a ;1,5\n";
+    assert_eq!(
+        stored(&shell, odd_header, CSV),
+        b"a={\"column 1\":\"0\",\"card\":\" a \",\"sum,\\nnet\":\"1,5\"}\0"
+    );
+}
+
+#[test]
+fn a_bad_row_is_named_by_its_line_and_only_the_rows_before_it_are_stored() {
+    let shell = Shell::with_streams(&["s"]);
+    let (write, start) = (format!("write s{CSV}"), "card,note\na,\"1\n2\"\n");
+    let bad_rows: [(&[u8], _); _] = [
+        (b"b,1,2\nc,3\n", "it has 3 fields, where the header has 2"),
+        (b" ,total\n", "its column \"card\" is empty"),
+        (b"b,\"open\nc,3\n", "it has a quote that is never closed"),
+        (b"b,\"5 inch\nc,\"3 inch\n", "it has text after a closing quote"),
+        (b" \"b\",1\n", "it has a space before an opening quote"),
+        (b"b,caf\xe9\n", "the text is not valid UTF-8"),
+    ];
+    for (rows, cause) in bad_rows {
+        let input = [start.as_bytes(), rows].concat();
+        shell.fails_with(
+            &[4],
+            &input,
+            &write,
+            &format!("stopped at event 2 (all before it are stored): line 4: {cause}"),
+        );
+        shell.fails(&input, &format!("{write} --atomic"), "nothing of the transaction is stored");
+    }
+    shell.fails(
+        "Payments in May\ncard,note\n",
+        &write,
+        "line 1: it has no column \"card\", but [\"Payments in May\"]",
+    );
+    shell.fails("card,note,note\n", &write, "two columns named \"note\"");
+    assert_eq!(shell.run("read s").lines().collect::<Vec<_>>(), [r#"{"card":"a","note":"1\n2"}"#; 6]);
+
+    let resume = format!("{write} --writer w --resume");
+    shell.fails_with(&[4], format!("{start}bad\n"), &resume, "line 4");
+    assert_eq!(
+        shell.pipe(format!("{start}b,3\n"), &resume),
+        b"wrote 1 event, and skipped 1 as stored already\n"
+    );
+}
+
+#[test]
+fn a_line_of_json_is_stored_as_it_is_under_the_key_in_its_field() {
+    let shell = Shell::with_streams(&[]);
+    let lines = [
+        r#"{"card": {"id": "\u00e9"}}"#,
+        r#"{"card": {"id": 12345678901234567890123}}"#,
+        r#"{"card.id": "c"}"#,
+    ];
+    let events = format!("é={}\x0012345678901234567890123={}\0c={}\0", lines[0], lines[1], lines[2]);
+    for input in forms_of(&(lines.join("\n \n") + "\n")) {
+        assert_eq!(String::from_utf8_lossy(&stored(&shell, &input, " --key-field card.id --json")), events);
+    }
+    shell.run("stream create s");
+    for (line, cause) in [
+        (r#"{"id": 1}"#, "it has no field \"card\""),
+        (r#"{"card": null}"#, "its field \"card\" cannot be a key"),
+        (r#"{"card": 1.0}"#, "its field \"card\" cannot be a key"),
+        (r#"{"card": ""}"#, "its field \"card\" is empty"),
+        (r#"[{"card": 1}]"#, "it is not one whole JSON object"),
+        (r#"{"card": 1} {"card": 2}"#, "it is not one whole JSON object"),
+    ] {
+        shell.fails(format!("\n{line}\n"), "write s --key-field card", &format!("line 2: {cause}"));
+    }
+    assert_eq!(shell.run("read s"), "");
+}
