@@ -40,11 +40,19 @@ pub fn reset(before: Option<&GroupDescription>, after: &GroupDescription, is_dry
 pub fn key_state(KeyState { value, expires_at, timers }: &KeyState) -> Value {
     let timers = Vec::from_iter(timers.iter().copied().map(date));
     let mut json = json!({ "expires_at": expires_at.map(date), "timers": timers });
-    match value.as_deref().map(|value| str::from_utf8(value).map_err(|_| value)).transpose() {
-        Ok(text) => json["value"] = json!(text),
-        Err(bytes) => json["value_base64"] = json!(BASE64_STANDARD.encode(bytes)),
+    match value {
+        Some(value) => text_or_base64(&mut json, "value", value),
+        None => json["value"] = Value::Null,
     }
     json
+}
+
+/// Adds a field to an object. Its name ends in `_base64` unless the bytes are text.
+pub fn text_or_base64(object: &mut Value, name: &str, bytes: &[u8]) {
+    match str::from_utf8(bytes) {
+        Ok(text) => object[name] = json!(text),
+        Err(_) => object[format!("{name}_base64")] = json!(BASE64_STANDARD.encode(bytes)),
+    }
 }
 
 pub fn date(at: Timestamp) -> String {

@@ -21,6 +21,7 @@ mod restore;
 mod status;
 mod stream;
 mod token;
+mod top_keys;
 mod txn;
 mod up;
 mod up_security;

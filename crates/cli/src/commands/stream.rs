@@ -13,6 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 
+use super::top_keys;
 use crate::connection::ClientArgs;
 use crate::exit::{PartlyDone, after_change};
 use crate::output::{Output, joined, size, table, time};
@@ -51,6 +52,16 @@ enum Action {
     Describe { stream: StreamName },
     /// Shows the scales that a stream has been through, but for those whose segments retention has emptied
     Epochs { stream: StreamName },
+    /// Names the keys that have the most events, in a sample of the latest. It needs the right to read
+    TopKeys {
+        stream: StreamName,
+        /// How many keys to show
+        #[arg(short = 'n', long, default_value = "10")]
+        count: usize,
+        /// How much to read
+        #[arg(long, default_value = "16MB", value_parser = sample_bytes, value_name = "BYTES")]
+        sample: u64,
+    },
     /// Changes a stream's retention, compaction or automatic scaling. What is not given stays as it is
     Configure {
         stream: StreamName,
@@ -139,6 +150,12 @@ fn segment_bounds(text: &str) -> Result<(u32, u32), String> {
     bounds.ok_or_else(|| "write the least and the most segments, like 16..256".into())
 }
 
+/// Every key in the sample is kept in memory.
+fn sample_bytes(text: &str) -> Result<u64, String> {
+    let bytes = units::bytes(text)?;
+    (1000..=1_000_000_000).contains(&bytes).then_some(bytes).ok_or_else(|| "give 1kB to 1GB".into())
+}
+
 fn key_range(text: &str) -> Result<KeyRange> {
     let hash = |digits| u64::from_str_radix(digits, 16).ok();
     let range = text.split_once("..").and_then(|(start, end)| KeyRange::new(hash(start)?, hash(end)?));
@@ -200,6 +217,9 @@ async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
         Action::List => return output.list(&client.streams().await?, summary, HEADING, summary_row),
         Action::Describe { stream } => return describe(&open(stream).await?.describe().await?, output),
         Action::Epochs { stream } => return epochs(&open(stream).await?.describe().await?, output),
+        Action::TopKeys { stream, count, sample } => {
+            return top_keys::show(&open(stream).await?, *count, *sample, output).await;
+        }
         Action::AcceptLoss { stream, dry_run } => {
             return accept_loss(&open(stream).await?, *dry_run, output).await;
         }

@@ -86,3 +86,34 @@ fn status_shows_a_dead_host_while_the_others_serve_its_events() {
     assert_eq!(shell.run("read s"), "before\nafter");
     assert_eq!(shell.json("status")[0]["log_servers"].as_array().unwrap().len(), 3);
 }
+
+#[test]
+fn top_keys_finds_the_key_that_is_hot_now_in_a_bounded_sample() {
+    let shell = Shell::with_streams(&["s"]);
+    shell.run("stream create topic --partitions 4");
+    assert!(shell.run("stream top-keys s").contains("no events"));
+    // Eight events in ten have one key.
+    let load = |hot: &str, time_us: u64| {
+        String::from_iter((0..10_000).map(|number| {
+            let key = if number % 10 < 8 { hot.into() } else { format!("card-{number}") };
+            format!("{{\"key\": \"{key}\", \"data\": \"{number:0200}\", \"time_us\": {time_us}}}\n")
+        }))
+    };
+    for stream in ["s", "topic"] {
+        shell.pipe(load("old", 1_000_000_000_000_000), &format!("write {stream} --json"));
+        shell.run(&format!("stream scale {stream} 3"));
+        shell.pipe(load("new\\tkey", 1_700_000_000_000_000), &format!("write {stream} --json"));
+
+        let whole = shell.json(&format!("stream top-keys {stream} -n 2")).remove(0);
+        assert_eq!((&whole["events"], whole["keys"].as_array().unwrap().len()), (&20_000.into(), 2));
+        assert_eq!([&whole["keys"][0]["events"], &whole["keys"][1]["events"]], [8000; 2]);
+
+        let recent = shell.json(&format!("stream top-keys {stream} --sample 500kB")).remove(0);
+        let (events, top) = (recent["events"].as_u64().unwrap(), &recent["keys"][0]);
+        assert!((1000..2500).contains(&events) && top["key"] == "new\tkey", "{recent}");
+        assert!((0.75..0.85).contains(&top["share"].as_f64().unwrap()), "{recent}");
+    }
+    assert!(
+        shell.run("stream top-keys s --sample 500kB").lines().nth(1).unwrap().starts_with(r#""new\tkey" "#)
+    );
+}

@@ -9,6 +9,7 @@ pub(crate) mod last;
 mod late_start;
 mod options;
 mod records;
+mod sample;
 mod stored_event;
 pub(crate) mod subscription;
 #[cfg(test)]

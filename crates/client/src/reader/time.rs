@@ -149,7 +149,7 @@ async fn search_part(
     Ok(None)
 }
 
-async fn find(
+pub(super) async fn find(
     stream: &Stream,
     segment: Segment,
     from: Offset,

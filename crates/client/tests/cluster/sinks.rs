@@ -215,7 +215,8 @@ fn a_reset_that_is_undone_leaves_a_sinks_start_as_it_was() {
         truncate(&cluster, &input).await;
         write(&input, 50..60).await;
         reset_and_undo(ResetTo::Tail).await;
-        assert!(matches!(refill().await, Err(Error::Truncated { .. })));
+        let refusal = refill().await.unwrap_err();
+        assert!(matches!(refusal, Error::Truncated { .. }) && refusal.to_string().contains("group reset"));
         reset_and_undo(ResetTo::Head).await;
         require_exactly(&refill().await.unwrap(), 50..60);
     });
