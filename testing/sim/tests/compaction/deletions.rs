@@ -1,7 +1,7 @@
 //! A reader from a time learns of every deletion since then, or is refused.
 
 use anabranch_client::{
-    Compaction, Error, Event, ReadOptions, Result, SinkOptions, Start, Timestamp, WorkerOptions,
+    Compaction, Error, Event, NewEvent, ReadOptions, Result, SinkOptions, Start, Timestamp, WorkerOptions,
 };
 use anabranch_world::World;
 
@@ -11,10 +11,7 @@ use crate::rig::{Rig, SECOND};
 /// Without a value, it is a tombstone.
 async fn write(rig: &Rig, key: &str, value: Option<&str>, time: u64) {
     let (buffer, key, time) = (&mut Default::default(), key.as_bytes(), Timestamp(time));
-    let event = match value {
-        Some(value) => Event::encode(buffer, key, value.as_bytes(), time),
-        None => Event::tombstone(buffer, key, time),
-    };
+    let event = NewEvent { key, payload: value.map(str::as_bytes), headers: &[], time }.encode_copy(buffer);
     rig.stream.writer().write_event(event.unwrap()).await.unwrap().await.unwrap();
 }
 
