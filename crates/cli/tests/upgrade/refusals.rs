@@ -3,11 +3,13 @@
 use std::fs;
 
 use anabranch_model::Address;
+use anabranch_platform::Env;
 use anabranch_processes::{Port, wait_for};
 use anabranch_registry::Registry;
 use anabranch_registry::records::HostRecord;
 use tokio::io::AsyncWriteExt;
 
+use crate::curl;
 use crate::upgrade::fixture::{Deployment, NODES};
 
 #[track_caller]
@@ -37,6 +39,22 @@ fn before_the_upgrade_nodes_and_commands_say_what_to_do_and_change_nothing() {
     said.push(deployment.run(&["node", "declare-lost", "log-server-2"]).unwrap_err());
     assert!(said.iter().all(|it| it.contains("run `anabranch upgrade`")), "{said:#?}");
     assert!(stored(&deployment) == before);
+}
+
+/// A real host serves HTTP for only a moment before it stops, so the test serves the same routes itself.
+#[test]
+fn a_host_that_starts_before_the_upgrade_tells_http_clients_to_try_again() {
+    let (deployment, port) = (Deployment::new(), Port::reserve().unwrap());
+    let registry = Registry::new(&deployment.env(), deployment.backend());
+    deployment.runtime.block_on(async {
+        let env = Env::real();
+        let listener = env.listen(&port.address()).await.unwrap();
+        let routes = anabranch_http::api::routes(&env, port.address(), &registry);
+        env.spawn(anabranch_http::serve(env.clone(), listener, None, routes)).detach();
+    });
+    let reply = curl::curl(&[&format!("http://{}/v1/streams/payments/events", port.address())], b"12.50");
+    assert_eq!((reply.status, reply.json()["kind"].as_str()), (503, Some("not_applied")), "{reply:?}");
+    assert!(reply.text.contains("run `anabranch upgrade`"), "{reply:?}");
 }
 
 /// Puts a host at an address of the test's, where it greets one caller in this version of the protocol.

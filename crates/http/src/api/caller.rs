@@ -78,7 +78,10 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         }
         let unknown =
             || Error::Unavailable("the host waits for the registry, or for `anabranch init`".into());
-        let cluster = gateway.env.timeout(DEADLINE, gateway.cluster.clone()).await.ok_or_else(unknown)??;
+        let cluster = gateway.env.timeout(DEADLINE, gateway.cluster.clone()).await.ok_or_else(unknown)?;
+        // The request is not at fault, and another host or this one's next start may serve it.
+        let cluster =
+            cluster.map_err(|error| Error::Unavailable(format!("this host cannot serve: {error}")))?;
         let settings = Settings {
             cluster: Some(cluster),
             write_buffer_bytes: WRITE_BUFFER_BYTES,
