@@ -130,7 +130,7 @@ impl ClientArgs {
     /// The client would wait for a host to come back. Someone at a terminal would rather be told.
     async fn require_a_host(&self, env: &Env) -> Result<()> {
         let addresses = self.connect.iter().map(Address::as_str).collect::<Vec<_>>().join(",");
-        let reached = select_ok(self.connect.iter().map(|address| Box::pin(env.connect(address))));
+        let reached = select_ok(self.connect.iter().map(|address| Box::pin(reach(env, address))));
         let reason = match env.timeout(self.wait.unwrap_or(DEFAULT_WAIT), reached).await {
             Some(Ok(_)) => return Ok(()),
             Some(Err(error)) if error.kind() == ErrorKind::InvalidData => {
@@ -146,6 +146,17 @@ impl ClientArgs {
 
         let advice = "Start a cluster with `anabranch up`, or name other hosts with --connect";
         Err(Error::Unavailable(format!("no host answers at {addresses}: {reason}. {advice}")).into())
+    }
+}
+
+/// A frozen host accepts a connection, and never ends its handshake. The next try goes to another of the name's addresses.
+async fn reach(env: &Env, address: &Address) -> std::io::Result<()> {
+    let mut limit = Settings::default().patience;
+    loop {
+        if let Some(outcome) = env.timeout(limit, env.connect(address)).await {
+            return outcome.map(drop);
+        }
+        limit *= 2;
     }
 }
 

@@ -14,6 +14,7 @@ mod buffer;
 mod confine;
 mod datagram_batches;
 mod descriptors;
+mod dialer;
 mod disk;
 mod env;
 mod handshakes;

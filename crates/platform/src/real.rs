@@ -19,6 +19,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 
 use crate::alarm::Alarms;
+use crate::dialer::Dialer;
 use crate::lazy_timers::{self, LazyTimers};
 use crate::real_datagrams::RealDatagramSocket;
 use crate::resolver::{self, Resolver};
@@ -62,6 +63,7 @@ impl Env {
             rng,
             alarms: Alarms::default(),
             resolver: Resolver::of_system(),
+            dialer: Dialer::default(),
         });
         Ok((env, tasks.for_each_concurrent(None, |task| task)))
     }
@@ -75,6 +77,7 @@ struct Real {
     rng: Mutex<fastrand::Rng>,
     alarms: Alarms,
     resolver: Resolver,
+    dialer: Dialer,
 }
 
 impl Real {
@@ -182,7 +185,7 @@ impl Platform for Real {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Socket> {
-        let stream = tuned(connect(self.resolver.resolve(address).await?).await?)?;
+        let stream = tuned(self.dialer.connect(self.resolver.resolve(address).await?, dial).await?)?;
         if self.threads.is_some() {
             return Ok(movable_socket::socket(stream));
         }
@@ -231,15 +234,8 @@ fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
     Ok(stream)
 }
 
-async fn connect(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
-    let mut failure = io::ErrorKind::AddrNotAvailable.into();
-    for address in addresses {
-        match async { socket_for(address)?.connect(address).await }.await {
-            Ok(stream) => return Ok(stream),
-            Err(error) => failure = error,
-        }
-    }
-    Err(failure)
+async fn dial(address: SocketAddr) -> io::Result<TcpStream> {
+    socket_for(address)?.connect(address).await
 }
 
 /// Loopback has no congestion to control, and if the machine's default is BBR, the timers that pace its packets cost
@@ -278,7 +274,7 @@ mod tests {
             let socket = socket_for(any_port).unwrap();
             socket.bind(any_port).unwrap();
             let listener = socket.listen(1).unwrap();
-            let caller = connect(vec![listener.local_addr().unwrap()]).await.unwrap();
+            let caller = dial(listener.local_addr().unwrap()).await.unwrap();
             for end in [caller, listener.accept().await.unwrap().0] {
                 assert!(SockRef::from(&end).tcp_congestion().unwrap().starts_with(b"reno"));
             }
