@@ -53,7 +53,7 @@ The price is that deleted values leave a large table's storage within a day, and
 Sixty updates in a minute to tables of 48 and 480 MB rewrote nothing. 50 and 500 idle readers of 256 segments took 0.001 and 0.002 cores, and all had an event after 27 and 34 ms.
 The figures from before are of other scripts on three cores: 1,037 MB rewritten in 45 s, and 98% of a core for 500 readers.
 
-Two earlier runs on a busy machine took 36 and 48 s to create 100,000 streams. A profile showed the client, which goes through all its open streams for each new one. The run above was of a586a21a with [a patch](unfinished/opening-many-streams.patch) for that, and took 6.4 s. It also left narrow streams out of the sizing of subsets, as c35347ae does in another way.
+Two earlier runs on a busy machine took 36 and 48 s to create 100,000 streams. A profile showed the client, which goes through all its open streams for each new one. The run above was of a586a21a with a patch for that, and took 6.4 s. Its rule is now in `client/src/open_streams.rs`. It also left narrow streams out of the sizing of subsets, as c35347ae does in another way.
 One of those earlier runs had a wait of 3 s, while a profiler was attached and the load average was near 100. It did not come again, and its cause was not shown.
 
 ## What still grows with the streams

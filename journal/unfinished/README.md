@@ -12,4 +12,3 @@ These patches have not passed `make test`, and no test reads them. Take one up w
 | `stages-and-storage.patch` | Scripts that hang workers, skip events, interrupt loads of state, leave streams idle and delay writers, and check the clients' records | Apply it outside the tree, and begin with its `up.sh`. [Their runs](../testing-stages-and-storage.md) are recorded |
 | `zone-trace.patch` | Every process notes its syncs, uploads and counts ten times a second. Scripts run a workload so, print tables, and probe a disk | For measuring only. It was made on the build that first compressed objects. [Its runs](../zone-at-the-peak.md) are recorded |
 | `short-last-call.patch` | With `ZLEAD` set, transactions of a second send their output 250 ms early, so that most bypasses the log | A trial, on top of `zone-trace.patch`. It writes 40% less, in [eleven times the objects](../zone-at-the-peak.md#tried-one-second-transactions-that-bypass-the-log) |
-| `opening-many-streams.patch` | A client no longer goes through all its open streams for each one that it opens | It [created 100,000 streams in 6 s](../many-streams.md#figures), where a busy machine had taken 36 and 48. Only that benchmark has run it |

@@ -1,12 +1,12 @@
 //! The way in: connecting, and all that concerns the cluster rather than one stream.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{
-    Address, ClusterId, CommitNumber, Cut, Error, GroupName, NodeName, Principal, Result, Secret, StreamId,
-    StreamMap, StreamName, StreamSettings, TokenId, TxnId,
+    Address, ClusterId, CommitNumber, Cut, Error, GroupName, NodeName, Principal, Result, Secret, StreamMap,
+    StreamName, StreamSettings, TokenId, TxnId,
 };
 use anabranch_platform::Env;
 use anabranch_wire::calls::control::{
@@ -18,8 +18,8 @@ use anabranch_wire::calls::events::Routes;
 use anabranch_wire::calls::tokens::{CreateToken, ListTokens, RevokeToken, TokenDescription};
 use anabranch_wire::rpc::Call;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 
+use crate::open_streams::OpenStreams;
 use crate::stream::StreamState;
 use crate::transport::{Hosts, Probe};
 use crate::tuning::REMEMBERED_TRANSACTIONS;
@@ -31,7 +31,7 @@ use crate::{Allowance, Credentials, KeyState, Settings, Stream, Transaction, pos
 pub struct Client {
     pub(crate) hosts: Arc<Hosts>,
     buffer: Buffer,
-    streams: Arc<Mutex<FxHashMap<StreamId, Weak<StreamState>>>>,
+    streams: Arc<Mutex<OpenStreams<StreamState>>>,
     /// How many parts it has taken in each of the last transactions that it began.
     own_parts: Arc<Mutex<BTreeMap<TxnId, u32>>>,
 }
@@ -52,7 +52,7 @@ impl Client {
         Ok(Self {
             buffer: Buffer::new(hosts.settings.write_buffer_bytes),
             hosts,
-            streams: Arc::default(),
+            streams: Arc::new(Mutex::new(OpenStreams::new())),
             own_parts: Arc::default(),
         })
     }
@@ -305,13 +305,12 @@ impl Client {
     /// All handles on one stream share their state, so that their writers' events travel together.
     pub(crate) fn share(&self, name: StreamName, map: StreamMap, partitions: Option<u32>) -> Stream {
         let mut streams = self.streams.lock();
-        streams.retain(|_, stream| stream.strong_count() > 0);
-        if let Some(state) = streams.get(&map.stream).and_then(Weak::upgrade) {
+        if let Some(state) = streams.get(map.stream) {
             state.map_cache.learn(map);
             return Stream(state);
         }
         let stream = Stream::new(&self.hosts, &self.buffer, name, map, partitions);
-        streams.insert(stream.id(), Arc::downgrade(&stream.0));
+        streams.insert(stream.id(), &stream.0);
         stream
     }
 }

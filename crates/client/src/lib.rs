@@ -35,6 +35,7 @@ mod group_start;
 mod groups;
 mod losses;
 mod nodes;
+mod open_streams;
 mod position;
 mod prefetch;
 mod reader;
