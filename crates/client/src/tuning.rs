@@ -57,8 +57,8 @@ pub const MAX_TIMEOUT_FACTOR: u32 = 8;
 pub const HOSTS_CONSULTED: usize = 3;
 /// So many writes in a row must be lost before a host's datagrams go by a connection, at three times the packets.
 pub const DATAGRAM_TRIES: u32 = 3;
-/// A firewall that drops datagrams will do so for good, so probing it must cost next to nothing.
-pub const LONGEST_DATAGRAM_PROBE_PAUSE: Duration = Duration::from_secs(64);
+/// A firewall that drops datagrams, or hides the hosts, will do so for good, so probing it must cost next to nothing.
+pub const LONGEST_FIREWALL_PROBE_PAUSE: Duration = Duration::from_secs(64);
 /// Two enquiries that are this far apart are not lost for the same passing reason.
 pub const ENQUIRY_SPACING: Duration = Duration::from_millis(150);
 /// A wait that is longer than a failover gets a further watch, since more may have failed than a zone or two hosts.

@@ -130,6 +130,7 @@ impl Hosts {
         }
         if is_lost {
             state.on_connection_lost(&route.peer, sent, &self.env);
+            self.look_past_seeds(&mut state);
         } else if *error == Error::CutOff && state.routing.lists(host) {
             self.on_cut_off(&mut state, host);
         } else if route.direct {
@@ -148,10 +149,11 @@ impl Hosts {
                     false => wants_another = !self.consider_bypass(&mut state, address, sent),
                 }
             }
+            let is_behind_seeds = state.health.trusts_only_seeds();
             let (routing, now) = (&mut state.routing, self.env.now());
             // One that the routes leave out, such as a drained seed, is left at its first error.
             if routing.on_gateway_error(sent, now, patience)
-                || !routing.lists(host)
+                || (!is_behind_seeds && !routing.lists(host))
                 || (wants_another && routing.has_first_gateway_erred_for(SLOW_PING, now))
             {
                 self.leave_gateway(&mut state, host);
@@ -192,7 +194,11 @@ impl Hosts {
     fn leave_gateway(self: &Arc<Self>, state: &mut State, gateway: &Address) {
         let (State { routing, health, .. }, now) = (&mut *state, self.env.now());
         let others = || routing.hosts().filter(|host| *host != gateway);
-        let sound = pick(others().filter(|host| !health.has_failed(host)), self.env.random());
+        let sound = match health.trusts_only_seeds() {
+            // A load balancer gives the next connection to another host.
+            true => routing.choose(health, |_| true, self.env.random()),
+            false => pick(others().filter(|host| !health.has_failed(host)), self.env.random()),
+        };
         if let Some(other) = sound {
             if self.budget.try_spend(Purpose::Dial, Priority::Vital) {
                 self.env.count("client_left_home");

@@ -22,6 +22,7 @@ use super::awaited_writes::{AnswerHandler, AwaitedWrite, Reply};
 use super::budget::Purpose;
 use super::datagram_client::{Expected, SentDatagram};
 use super::health::Circuit;
+use super::routing::pick;
 use super::watches::{Connect, Interest};
 use super::{Hosts, State};
 use crate::tuning::DATAGRAM_LATE_AFTER;
@@ -43,8 +44,12 @@ impl Hosts {
     pub(super) fn send_first_probe(self: &Arc<Self>) {
         let (state, now) = (&mut *self.state.lock(), self.env.now());
         if state.health.cluster().is_none() && now >= state.offline_until {
-            let gateway = state.gateway(&self.env);
-            self.cluster_or_probe(state, &gateway, now);
+            // Writes go to the hosts' own addresses, so a load balancer's answer would prove nothing.
+            let host = match state.health.trusts_only_seeds() {
+                true => pick(state.routing.hosts(), self.env.random()),
+                false => Some(state.gateway(&self.env)),
+            };
+            host.and_then(|host| self.cluster_or_probe(state, &host, now));
         }
     }
 

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use crate::tuning::{
     DATAGRAM_TRIES, ENQUIRIES_PER_TIMEOUT, HOSTS_CONSULTED, LATE_AFTER, LATE_FACTOR,
-    LONGEST_DATAGRAM_PROBE_PAUSE, LONGEST_PAUSE, LONGEST_PAUSE_PER_HOST, MAX_TIMEOUT_FACTOR, PROBE_INTERVAL,
+    LONGEST_FIREWALL_PROBE_PAUSE, LONGEST_PAUSE, LONGEST_PAUSE_PER_HOST, MAX_TIMEOUT_FACTOR, PROBE_INTERVAL,
     SLOW_PING, TROUBLE_MEMORY, WAITS_AVERAGED,
 };
 
@@ -35,6 +35,8 @@ pub struct Health {
     /// Known from the first datagram that is answered. Until then, all hosts share one breaker.
     cluster: Option<ClusterId>,
     first_datagrams: Breaker,
+    /// The seeds, and the one breaker for all other addresses, until one of those has answered.
+    only_seeds: Option<(Vec<Address>, Breaker)>,
 }
 
 #[derive(Default)]
@@ -98,6 +100,7 @@ impl Health {
             hosts: FxHashMap::default(),
             cluster: None,
             first_datagrams: Breaker::default(),
+            only_seeds: None,
         }
     }
 
@@ -193,8 +196,25 @@ impl Health {
         self.hosts.remove(host);
     }
 
+    pub fn trust_only(&mut self, seeds: &[Address], now: Instant) {
+        self.only_seeds = Some((seeds.to_vec(), Breaker { next_probe: Some(now), pause: Duration::ZERO }));
+    }
+
+    pub fn trust_all(&mut self) {
+        self.only_seeds = None;
+    }
+
+    pub fn trusts_only_seeds(&self) -> bool {
+        self.only_seeds.is_some()
+    }
+
+    /// Such a host counts as failed.
+    pub fn is_unproven(&self, host: &Address) -> bool {
+        self.only_seeds.as_ref().is_some_and(|(seeds, _)| !seeds.contains(host))
+    }
+
     pub fn has_failed(&self, host: &Address) -> bool {
-        self.next_probe(host).is_some()
+        self.is_unproven(host) || self.next_probe(host).is_some()
     }
 
     /// Whether the client has itself found the host silent, by either transport.
@@ -208,6 +228,9 @@ impl Health {
     }
 
     pub fn connection(&mut self, host: &Address, now: Instant) -> Circuit {
+        if let Some((_, others)) = self.only_seeds.as_mut().filter(|(seeds, _)| !seeds.contains(host)) {
+            return others.admit_probe(now, LONGEST_FIREWALL_PROBE_PAUSE);
+        }
         match self.hosts.get_mut(host).filter(|it| !it.connection.is_closed()) {
             Some(failed) => failed.connection.admit_probe(now, self.base_timeout.max(self.longest_pause)),
             None => Circuit::Closed(()),
@@ -291,9 +314,9 @@ impl Health {
         match self.cluster_by_datagram(host) {
             Some(cluster) => Circuit::Closed(cluster),
             None if self.cluster.is_none() => {
-                self.first_datagrams.admit_probe(now, LONGEST_DATAGRAM_PROBE_PAUSE)
+                self.first_datagrams.admit_probe(now, LONGEST_FIREWALL_PROBE_PAUSE)
             }
-            None => self.host(host).datagrams.admit_probe(now, LONGEST_DATAGRAM_PROBE_PAUSE),
+            None => self.host(host).datagrams.admit_probe(now, LONGEST_FIREWALL_PROBE_PAUSE),
         }
     }
 
@@ -333,7 +356,7 @@ impl Health {
     pub fn stop_datagrams(&mut self, host: &Address, now: Instant) {
         let breaker = &mut self.host(host).datagrams;
         if breaker.is_closed() {
-            breaker.open(now, LONGEST_DATAGRAM_PROBE_PAUSE);
+            breaker.open(now, LONGEST_FIREWALL_PROBE_PAUSE);
         }
     }
 

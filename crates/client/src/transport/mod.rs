@@ -3,7 +3,7 @@
 //! A request is given a [`Route`] here, and `await_reply` waits for its reply. A small write may go by `datagrams` instead.
 //! One that has failed waits in `backoff`. Calls wait in the one loop of `attempt`, and datagrams in `awaited_writes`, while
 //! `watches` bring news of moves. `ping` and `enquiry` check on a late request, and if failures last, `search` asks every known address.
-//! `cut_off` leaves a gateway that has lost the other hosts.
+//! `cut_off` leaves a gateway that has lost the other hosts, and `seeds` keeps a client behind its load balancer.
 //!
 //! Everything beyond a request's first try is paid for from `budget`, so trouble makes a client's traffic fall.
 //!
@@ -30,6 +30,7 @@ mod refresh;
 mod retry;
 mod routing;
 mod search;
+mod seeds;
 mod store_clock;
 #[cfg(test)]
 mod tests;
@@ -271,8 +272,17 @@ impl Hosts {
         if hosts.cluster.get().is_none() {
             return Err(Error::Malformed("the host did not say which cluster it belongs to".into()));
         }
-        // Every client may have been given the same seed, so each now picks its gateway at random.
-        let mut state = hosts.state.lock();
+        if hosts.state.lock().routing.lists_only_others_than_seeds() {
+            hosts.start_behind(seeds).await;
+        } else {
+            hosts.pick_first_gateway(seeds);
+        }
+        Ok(hosts)
+    }
+
+    /// Every client may have been given the same seed, so each picks its gateway at random.
+    fn pick_first_gateway(&self, seeds: &[Address]) {
+        let (mut state, env) = (self.state.lock(), &self.env);
         let seed = state.routing.replace_gateway(None).filter(|seed| state.routing.lists(seed));
         // One seed is as random a choice as another, and keeping the first saves a handshake.
         if seed.is_some() && seeds.contains(&state.gateway(env)) {
@@ -281,8 +291,6 @@ impl Hosts {
         let gateway = state.gateway(env);
         state.peers.retain(|address, _| *address == gateway);
         state.watches.end_all();
-        drop(state);
-        Ok(hosts)
     }
 
     pub fn cluster(&self) -> ClusterId {

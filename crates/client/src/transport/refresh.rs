@@ -44,6 +44,9 @@ impl Hosts {
                 drop(state);
                 reply.routes.iter().for_each(|routes| self.learn(routes));
                 let state = &mut *self.state.lock();
+                if state.health.is_unproven(peer.address()) && state.routing.lists(peer.address()) {
+                    state.leave_seed_for(peer);
+                }
                 state.adopt_if_without_gateway(peer);
                 if reply.is_cut_off {
                     self.on_cut_off(state, peer.address());

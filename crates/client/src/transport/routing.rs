@@ -84,6 +84,11 @@ impl Routing {
         self.routes.hosts().contains_key(host)
     }
 
+    /// False while the routes list no host, as when a cluster is starting.
+    pub fn lists_only_others_than_seeds(&self) -> bool {
+        self.hosts().next().is_some() && !self.seeds.iter().any(|seed| self.lists(seed))
+    }
+
     pub fn owner(&self, container: ContainerId) -> Option<&Address> {
         self.owners.get(&container)
     }
@@ -104,7 +109,7 @@ impl Routing {
     /// A wanted host that is up, at random. Failing that a seed, and failing that the one that failed longest ago.
     pub fn choose(&self, health: &Health, wanted: impl Fn(&Address) -> bool, dice: u64) -> Option<Address> {
         let is_sound = |host: &&Address| wanted(host) && !health.has_failed(host);
-        let all = self.hosts().chain(&self.seeds).filter(|host| wanted(host));
+        let all = self.hosts().chain(&self.seeds).filter(|host| wanted(host) && !health.is_unproven(host));
         pick(self.hosts().filter(is_sound), dice)
             .or_else(|| pick(self.seeds.iter().filter(is_sound), dice))
             .or_else(|| all.min_by_key(|host| health.next_probe(host)).cloned())

@@ -39,6 +39,7 @@ async fn connect(world: &World, gateway: &str) -> Arc<Hosts> {
     let gateway = address(world, gateway);
     let hosts =
         Hosts::connect(&world.env(), std::slice::from_ref(&gateway), Settings::default()).await.unwrap();
+    hosts.state.lock().health.trust_all();
     hosts.state.lock().health.on_probe_answered(&gateway, CLUSTER);
     hosts.state.lock().routing.replace_gateway(Some(gateway));
     hosts

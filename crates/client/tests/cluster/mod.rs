@@ -1,5 +1,6 @@
 //! The client against real hosts, controllers and log servers, in a simulated world.
 
+mod balancers;
 mod collapses;
 mod connections;
 mod cut_off;
