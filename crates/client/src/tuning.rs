@@ -59,6 +59,10 @@ pub const HOSTS_CONSULTED: usize = 3;
 pub const DATAGRAM_TRIES: u32 = 3;
 /// A firewall that drops datagrams, or hides the hosts, will do so for good, so probing it must cost next to nothing.
 pub const LONGEST_FIREWALL_PROBE_PAUSE: Duration = Duration::from_secs(64);
+/// With its encryption and headers, a datagram of this size fits the 576 bytes that every IPv4 path is taken to carry.
+pub const ALWAYS_CARRIED_BYTES: usize = 400;
+/// A path that drops large datagrams is given one again after at most this long, which is what RFC 1191 advises.
+pub const LONGEST_SIZE_LIMIT: Duration = Duration::from_secs(600);
 /// Two enquiries that are this far apart are not lost for the same passing reason.
 pub const ENQUIRY_SPACING: Duration = Duration::from_millis(150);
 /// A wait that is longer than a failover gets a further watch, since more may have failed than a zone or two hosts.

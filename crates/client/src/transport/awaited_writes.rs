@@ -21,7 +21,8 @@ use tokio::sync::oneshot;
 use super::Hosts;
 use super::datagram_client::{Expected, SentDatagram};
 use super::enquiry::Silences;
-use crate::tuning::{LATE_AFTER, PROBE_INTERVAL, SILENT_OWNER_PAUSES, SLOW_PING};
+use super::size_limit::SizeLimit;
+use crate::tuning::{LATE_AFTER, MAX_UNANSWERED_DATAGRAMS, PROBE_INTERVAL, SILENT_OWNER_PAUSES, SLOW_PING};
 
 /// Acts on an answer in the socket's own task. One of its methods is called, once, with none of the transport's locks held.
 pub trait AnswerHandler: Send + Sync {
@@ -41,6 +42,7 @@ pub struct AwaitedWrite {
     pub container: ContainerId,
     pub sent: Instant,
     pub reply: Reply,
+    bytes: usize,
     late_at: Instant,
     /// When it was sent or last asked after, or its container last answered an earlier write that was late.
     quiet_since: Instant,
@@ -96,17 +98,29 @@ pub struct AwaitedWrites {
     review_at: Option<Instant>,
     watch_again_at: Option<Instant>,
     unpaid: Option<oneshot::Sender<()>>,
+    size_limit: SizeLimit,
 }
 
 impl AwaitedWrite {
     pub fn new(
-        datagram: SentDatagram,
+        (datagram, bytes): (SentDatagram, usize),
         container: ContainerId,
         (sent, late_at): (Instant, Instant),
         reply: Reply,
     ) -> Self {
         let (enquiry, is_suspect, is_watched) = (Enquiry::None, false, false);
-        Self { datagram, container, sent, reply, late_at, quiet_since: sent, enquiry, is_suspect, is_watched }
+        Self {
+            datagram,
+            container,
+            sent,
+            reply,
+            bytes,
+            late_at,
+            quiet_since: sent,
+            enquiry,
+            is_suspect,
+            is_watched,
+        }
     }
 
     /// A lost packet should be found out within a tenth of a second. But asking after every write would make a slow host
@@ -147,8 +161,9 @@ impl AwaitedWrite {
 }
 
 impl AwaitedWrites {
-    pub fn count(&self) -> usize {
-        self.writes.len()
+    /// If not, it must go by a connection.
+    pub fn admits(&self, write: &AwaitedWrite) -> bool {
+        self.writes.len() < MAX_UNANSWERED_DATAGRAMS && self.size_limit.allows(write.bytes, write.sent)
     }
 
     pub fn review_at(&self) -> Option<Instant> {
@@ -177,6 +192,7 @@ impl AwaitedWrites {
     pub fn take_answered(&mut self, id: DatagramId, now: impl FnOnce() -> Instant) -> Option<AwaitedWrite> {
         let place = self.place_of(id)?;
         let answered = self.writes.remove(place);
+        self.size_limit.on_answered(answered.bytes);
         if self.writes.iter().any(|it| it.container == answered.container) {
             let (now, (earlier, later)) = (now(), self.writes.split_at_mut(place));
             let mut due = None;
@@ -271,7 +287,9 @@ impl AwaitedWrites {
         while let Some((place, (_, is_prompt))) =
             self.writes.iter().enumerate().find_map(|(place, it)| Some((place, is_lost(it)?)))
         {
-            due.lost.push((self.writes.remove(place), is_prompt));
+            let lost = self.writes.remove(place);
+            self.size_limit.on_lost(lost.bytes, is_prompt, lost.sent, now);
+            due.lost.push((lost, is_prompt));
         }
         self.watch_again_at.take_if(|at| *at <= now);
         // The round trip or a delay may be found to be shorter meanwhile.
@@ -339,7 +357,7 @@ mod tests {
         for number in 0..3 {
             let datagram = SentDatagram { id: DatagramId(number.into()), host: "a:1".parse().unwrap() };
             let (sent, reply) = (start + SECOND / 10 * number, Reply::Channel(oneshot::channel().0));
-            writes.add(AwaitedWrite::new(datagram, ContainerId(0), (sent, sent + LATE_AFTER), reply));
+            writes.add(AwaitedWrite::new((datagram, 100), ContainerId(0), (sent, sent + LATE_AFTER), reply));
         }
         writes
     }

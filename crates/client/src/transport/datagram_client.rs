@@ -21,7 +21,7 @@ use super::awaited_writes::{AwaitedWrite, AwaitedWrites, Due, Patience, Reply};
 use super::encryption::Encryption;
 use super::enquiry::Silences;
 use crate::prefetch::prefetch;
-use crate::tuning::{ADDRESS_TRUSTED_FOR, MAX_UNANSWERED_DATAGRAMS};
+use crate::tuning::ADDRESS_TRUSTED_FOR;
 
 type Awaited = Arc<Mutex<Waiters>>;
 
@@ -61,9 +61,9 @@ impl Waiters {
         }
     }
 
-    /// `None` if too many are unanswered.
+    /// `None` if too many are unanswered, or the path drops datagrams of its size.
     fn add_write(&mut self, write: AwaitedWrite, env: &Env) -> Option<()> {
-        (self.writes.count() < MAX_UNANSWERED_DATAGRAMS).then(|| {
+        self.writes.admits(&write).then(|| {
             self.writes.add(write);
             self.set_timer(env);
         })
@@ -150,15 +150,15 @@ impl DatagramClient {
         self.expecting(SentDatagram { id, host: host.clone() }, receiver)
     }
 
-    /// `times` are when it is sent, and when it will be late. `None` if too many are unanswered.
+    /// `times` are when it is sent, and when it will be late. `None` if it must go by a connection.
     pub fn expect_write(
         &self,
-        datagram: SentDatagram,
+        (datagram, bytes): (SentDatagram, usize),
         container: ContainerId,
         times: (Instant, Instant),
     ) -> Option<Expected> {
         let (answer, receiver) = oneshot::channel();
-        let write = AwaitedWrite::new(datagram.clone(), container, times, Reply::Channel(answer));
+        let write = AwaitedWrite::new((datagram.clone(), bytes), container, times, Reply::Channel(answer));
         self.awaited.lock().add_write(write, &self.env)?;
         Some(self.expecting(datagram, receiver))
     }

@@ -85,7 +85,7 @@ impl Hosts {
         let (now, container) = (self.env.now(), appends[0].container);
         let (unsent, expected) = DATAGRAM.with_borrow_mut(|datagram| {
             let (sent, late_at) = self.prepare_write(appends, events, now, datagram)?;
-            let expected = self.post.expect_write(sent, container, (now, late_at))?;
+            let expected = self.post.expect_write((sent, datagram.len()), container, (now, late_at))?;
             let is_sent = self.post.send_now(&self.env, datagram, &expected.datagram.host).is_some();
             Some(((!is_sent).then(|| datagram.clone()), expected))
         })?;
@@ -103,8 +103,12 @@ impl Hosts {
         DATAGRAM.with_borrow_mut(|bytes| {
             let (datagram, late_at) =
                 self.prepare_write(&[append], std::slice::from_ref(event), sent, bytes)?;
-            let write =
-                AwaitedWrite::new(datagram, append.container, (sent, late_at), Reply::Handler(handler));
+            let write = AwaitedWrite::new(
+                (datagram, bytes.len()),
+                append.container,
+                (sent, late_at),
+                Reply::Handler(handler),
+            );
             let id = write.datagram.id;
             self.post.send_write(bytes, write).map(|()| id)
         })

@@ -1,6 +1,6 @@
 //! The client's connections, and its requests through them. Nothing here runs while no request is waiting.
 //!
-//! A request is given a [`Route`] here, and `await_reply` waits for its reply. A small write may go by `datagrams` instead.
+//! A request is given a [`Route`] here, and `await_reply` waits for its reply. A small write may go by `datagrams` instead, within `size_limit`.
 //! One that has failed waits in `backoff`. Calls wait in the one loop of `attempt`, and datagrams in `awaited_writes`, while
 //! `watches` bring news of moves. `ping` and `enquiry` check on a late request, and if failures last, `search` asks every known address.
 //! `cut_off` leaves a gateway that has lost the other hosts, and `seeds` keeps a client behind its load balancer.
@@ -31,6 +31,7 @@ mod retry;
 mod routing;
 mod search;
 mod seeds;
+mod size_limit;
 mod store_clock;
 #[cfg(test)]
 mod tests;

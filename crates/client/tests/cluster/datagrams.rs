@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anabranch_client::{Settings, Stream};
-use anabranch_world::Conditions;
+use anabranch_world::{Conditions, Impairment};
 use futures::future::try_join_all;
 
 use crate::cluster::connections::STALL_LIMIT;
@@ -64,6 +64,37 @@ fn a_network_that_begins_to_drop_all_datagrams_delays_few_events() {
         assert!(waits.iter().all(|wait| *wait < 3 * SECOND), "{waits:?}");
         require_exactly(&read(&stream).await, 0..300);
     });
+}
+
+#[test]
+fn a_path_that_drops_large_datagrams_soon_delays_no_event_and_still_carries_the_small() {
+    // Over the longer path a host's word is never prompt, so its own breaker does not open either.
+    for latency in [MILLISECOND / 5, 50 * MILLISECOND] {
+        run_with(true, 3, 2, async |cluster| {
+            let witness = cluster.stream("events", 6).await;
+            let (meter, env) = Meter::on(cluster.world.node("terminal").env());
+            meter.drop_datagrams_over(1000);
+            let far = Impairment { delay: latency * 2, ..Impairment::default() };
+            cluster
+                .hosts
+                .iter()
+                .for_each(|host| cluster.world.impair(&cluster.world.node("terminal"), host, far));
+            let stream = cluster.client_on(&env, Settings::default()).await.stream("events").await.unwrap();
+            let mut writer = stream.writer();
+            for number in 0..400 {
+                let event = payload(number).repeat(if number % 2 == 0 { 10 } else { 140 });
+                let ack = writer.write(key(number), event).await.unwrap();
+                env.timeout(10 * SECOND, ack).await.expect("it is lost again and again").unwrap();
+                env.sleep(SECOND / 10).await;
+            }
+            let lost = cluster.world.count("datagram_unanswered");
+            assert!((3..=10).contains(&lost), "{lost} were lost");
+            let received_bytes = meter.received_bytes();
+            trickle(&cluster, &stream, 400..420).await;
+            assert_eq!(meter.received_bytes(), received_bytes);
+            require_exactly(&read(&witness).await, 0..420);
+        });
+    }
 }
 
 #[test]

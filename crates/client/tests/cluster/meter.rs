@@ -33,6 +33,7 @@ pub struct Meter {
     received_bytes: AtomicUsize,
     connect_ms: AtomicUsize,
     drops_datagrams: AtomicBool,
+    largest_datagram_bytes: Mutex<Option<usize>>,
     datagrams: AtomicUsize,
     answers_to_lose: AtomicUsize,
     crawling_connections: AtomicUsize,
@@ -74,6 +75,11 @@ impl Meter {
     /// As a firewall would.
     pub fn drop_datagrams(&self) {
         self.drops_datagrams.store(true, Relaxed);
+    }
+
+    /// As a tunnel would, which sends no ICMP.
+    pub fn drop_datagrams_over(&self, bytes: usize) {
+        *self.largest_datagram_bytes.lock() = Some(bytes);
     }
 
     /// Ever sent.
@@ -176,6 +182,7 @@ impl DatagramSocket for Filtered {
         meter.datagrams.fetch_add(1, Relaxed);
         match meter.queue(1, env.now()) {
             _ if meter.drops_datagrams.load(Relaxed) => {}
+            _ if meter.largest_datagram_bytes.lock().is_some_and(|largest| datagram.len() > largest) => {}
             Some(through) if through > env.now() + LONGEST_QUEUE => {}
             Some(through) => {
                 let (udp, datagram) = (udp.clone(), datagram.to_vec());
