@@ -73,6 +73,8 @@ pub const FURTHER_WATCH_AFTER: Duration = Duration::from_millis(75);
 pub const WATCH_RENEWAL_SPACING: Duration = Duration::from_millis(150);
 /// How often a request that waits looks whether a reply is arriving only in part. Looking sends nothing.
 pub const CRAWL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// What one packet of a connection usually holds.
+pub const PACKET_BYTES: f64 = 1448.0;
 /// Of the clients that have no datagrams to test an owner with, those of about this many gateways may dial it when
 /// their relay fails. So its connections do not grow with the cluster. The other clients change their gateway.
 pub const GATEWAYS_BYPASSED: f64 = 8.0;

@@ -233,7 +233,7 @@ impl Subscription {
 
     fn subscribe(&self, until: Option<Offset>, preview: bool) -> Result<(Route, Replies<Subscribe>)> {
         let Place { segment: Segment { id: segment, container, .. }, range, offset: from } = self.leg.from;
-        let route = self.hosts.route(Need::Owner(container))?;
+        let route = self.hosts.route(Need::Deliveries(container))?;
         let (linger_ms, no_relay) = (self.linger_ms, route.direct);
         let ticks = self.clock.map(|clock| clock.ticks(self.hosts.env.wall_clock()));
         let request =

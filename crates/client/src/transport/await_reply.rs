@@ -71,9 +71,10 @@ impl Hosts {
                 {
                     self.delays.assume(container, LATE_AFTER, now);
                 }
+                let is_set_aside = state.bulk.kind_of(&route.peer).is_some();
                 drop(state);
                 // A long timeout may no longer be needed.
-                if timeout_factor > 1 && !route.direct {
+                if timeout_factor > 1 && !route.direct && !is_set_aside {
                     self.ping_if_due(&route.peer);
                 }
             }
@@ -226,12 +227,16 @@ impl Route {
         Self { peer: self.peer.clone(), container: Some(container), ..*self }
     }
 
-    /// Gives an error once a direct request's container has another owner, or a former gateway has left the routes. A
-    /// relay looks after its own requests, and a connection that is in use is closed when its host leaves.
+    /// Gives an error once a direct request's container has another owner, a former gateway has left the routes, or
+    /// the connection has been set aside for other traffic. A relay looks after its own requests, and a connection that is in
+    /// use is closed when its host leaves.
     fn is_in_vain(&self, state: &State) -> Option<Error> {
         let Self { peer, direct, container, .. } = self;
         if !state.is_in_use(peer) && !state.routing.lists(peer.address()) {
             return Some(Error::Interrupted(format!("{} has left the routes", peer.address())));
+        }
+        if state.bulk.kind_of(peer).is_some_and(|kind| Some(kind) != self.bulk) {
+            return Some(Error::Interrupted(format!("the connection to {} is busy", peer.address())));
         }
         let moved = container.filter(|id| *direct && state.routing.owner(*id) != Some(peer.address()));
         moved.map(|id| Error::Interrupted(format!("container {id} has moved")))

@@ -4,6 +4,7 @@
 //! One that has failed waits in `backoff`. Calls wait in the one loop of `attempt`, and datagrams in `awaited_writes`, while
 //! `watches` bring news of moves. `ping` and `enquiry` check on a late request, and if failures last, `search` asks every known address.
 //! `cut_off` leaves a gateway that has lost the other hosts, and `seeds` keeps a client behind its load balancer.
+//! `slow_connection` replaces a connection that crawls, and leaves one that is merely full to its `bulk`.
 //!
 //! Everything beyond a request's first try is paid for from `budget`, so trouble makes a client's traffic fall.
 //!
@@ -16,6 +17,7 @@ mod await_reply;
 mod awaited_writes;
 mod backoff;
 mod budget;
+mod bulk;
 mod changes;
 mod cut_off;
 mod datagram_client;
@@ -32,6 +34,7 @@ mod routing;
 mod search;
 mod seeds;
 mod size_limit;
+mod slow_connection;
 mod store_clock;
 #[cfg(test)]
 mod tests;
@@ -61,6 +64,7 @@ pub use awaited_writes::AnswerHandler;
 pub use backoff::{Resume, Retries, Sent};
 pub use budget::Purpose;
 use budget::{Budget, Priority};
+use bulk::{Bulk, BulkConnections};
 use datagram_client::DatagramClient;
 pub use datagram_client::Expected;
 use health::{Circuit, Health};
@@ -99,6 +103,7 @@ pub struct Hosts {
 struct State {
     routing: Routing,
     peers: FxHashMap<Address, Peer>,
+    bulk: BulkConnections,
     /// The hosts that have been called since unused connections were last closed, and when that was.
     called: (FxHashSet<Address>, Instant),
     clock: StoreClock,
@@ -157,13 +162,14 @@ impl State {
 
     /// Whether the container's owner has said that it keeps one of this client's calls waiting for lack of capacity.
     fn is_under_backpressure(&self, container: ContainerId) -> bool {
-        let peer = self.routing.owner(container).and_then(|owner| self.peers.get(owner));
-        peer.is_some_and(Peer::is_under_backpressure)
+        let for_writes = |owner| self.bulk.get(owner, Bulk::Writes).or_else(|| self.peers.get(owner));
+        self.routing.owner(container).and_then(for_writes).is_some_and(Peer::is_under_backpressure)
     }
 
     /// Lets a connection close once its calls have ended.
     fn close(&mut self, host: &Address) {
         self.peers.remove(host);
+        self.bulk.remove_if(|peer| peer.address() == host);
         self.watches.end_on_connection_to(host);
     }
 
@@ -174,9 +180,15 @@ impl State {
             !called.contains(host) && peer.is_idle() && !self.routing.is_gateway(host)
         };
         self.peers.extract_if(is_unused).for_each(drop);
+        self.bulk.remove_if(|peer| !called.contains(peer.address()) && peer.is_idle());
     }
 
     fn is_in_use(&self, peer: &Peer) -> bool {
+        self.is_usual(peer) || self.bulk.kind_of(peer).is_some()
+    }
+
+    /// Whether it is the one that its host's calls take, unless another has been set aside for them.
+    fn is_usual(&self, peer: &Peer) -> bool {
         self.peers.get(peer.address()).is_some_and(|open| open.shares_connection_with(peer))
     }
 
@@ -210,6 +222,8 @@ pub enum Need<'a> {
     Traffic(ContainerId, usize),
     /// Always worth one.
     Owner(ContainerId),
+    /// The same, for a subscription.
+    Deliveries(ContainerId),
 }
 
 #[derive(Clone)]
@@ -218,6 +232,7 @@ pub struct Route {
     /// The peer is taken for the owner. It should refuse rather than relay, so that a mistake is found out.
     pub direct: bool,
     container: Option<ContainerId>,
+    bulk: Option<Bulk>,
     /// The client has other ways to hear that the peer has failed, so a waiting write need not be sent heartbeats.
     pub is_watched: bool,
 }
@@ -235,6 +250,7 @@ impl Hosts {
         let state = State {
             routing: Routing::new(seeds.to_vec()),
             peers: FxHashMap::default(),
+            bulk: BulkConnections::default(),
             called: (FxHashSet::default(), now),
             clock: StoreClock::new(env.wall_clock(), now),
             offline_until: now,
@@ -322,6 +338,7 @@ impl Hosts {
         state.health.end_pings();
         self.disconnected.send_replace(());
         state.peers.drain().for_each(|(_, peer)| peer.disconnect());
+        state.bulk.remove_if(|_| true).iter().for_each(Peer::disconnect);
         self.post.close();
     }
 
@@ -421,8 +438,9 @@ impl Hosts {
             Need::Controller | Need::Gateway(_) => (None, false),
             Need::Relay(id) => (Some(id), false),
             Need::Traffic(id, bytes) => (Some(id), state.routing.is_heavy_with(id, bytes, now)),
-            Need::Owner(id) => (Some(id), true),
+            Need::Owner(id) | Need::Deliveries(id) => (Some(id), true),
         };
+        let bulk = container.map(|_| if let Need::Deliveries(_) = need { Bulk::Reads } else { Bulk::Writes });
 
         let owner = container.and_then(|id| state.routing.owner(id)).cloned();
         let is_unknown = container.is_some() && owner.is_none();
@@ -445,7 +463,9 @@ impl Hosts {
             Need::Gateway(except) => state.prompt_gateway(except, &self.env),
             _ => state.gateway(&self.env),
         });
-        let peer = self.open_peer(&mut state, address);
+        let set_aside = bulk.and_then(|kind| state.bulk.get(&address, kind)).cloned();
+        let usual = self.open_peer(&mut state, address);
+        let peer = set_aside.unwrap_or(usual);
         if direct && now >= state.called.1 + UNUSED_CONNECTION_KEPT_FOR {
             state.close_unused(now);
         }
@@ -461,7 +481,7 @@ impl Hosts {
         } else if is_stale {
             self.check_routes(peer.clone());
         }
-        Ok(Route { peer, direct, container, is_watched })
+        Ok(Route { peer, direct, container, bulk, is_watched })
     }
 
     /// Times a call with a transaction's appends. What it gives must be called with the answer.

@@ -1,4 +1,4 @@
-//! Times a connection on which a request is waiting, and replaces it if it crawls.
+//! Times a connection on which a request is waiting, and has [`slow_connection`](super::slow_connection) judge it if it is slow.
 //!
 //! Heartbeats show only that some bytes get through. After a spell of loss, TCP can keep a connection at a trickle
 //! for a minute, while a new one to the same host would be fast. A ping waits behind all that is queued, so it shows
@@ -11,13 +11,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_wire::calls::events::WatchRoutes;
 use anabranch_wire::rpc::{Duty, Peer};
 
 use super::budget::{Priority, Purpose, jittered};
 use super::watches::{Connect, Interest};
 use super::{Hosts, Route, Wait};
-use crate::tuning::{CRAWL_CHECK_INTERVAL, ENQUIRIES_PER_TIMEOUT, LATE_AFTER, PROBE_INTERVAL, SLOW_PING};
+use crate::tuning::{CRAWL_CHECK_INTERVAL, ENQUIRIES_PER_TIMEOUT, PROBE_INTERVAL, SLOW_PING};
 
 impl Hosts {
     #[anabranch_platform::boxed]
@@ -62,6 +61,10 @@ impl Hosts {
 
     /// Returns once the host has been sent a ping since `wanted_at`, for this request or for another.
     async fn ping_once(self: &Arc<Self>, Route { peer, direct, is_watched, .. }: &Route, wanted_at: Instant) {
+        // It would wait behind all that the connection was set aside for, and keep the host's other one from being pinged.
+        if self.state.lock().bulk.kind_of(peer).is_some() && !peer.has_missed_heartbeat() {
+            return;
+        }
         // All workers wait at the same slow owner, while each gateway has only its share of the clients.
         let delay = if *direct { self.state.lock().health.longest_pause() } else { SLOW_PING };
         loop {
@@ -118,8 +121,7 @@ impl Hosts {
         tokio::select! {
             biased;
             () = pings => {}
-            () = self.replace_if_crawling(peer, race_at) => {}
-            never = self.watch_elsewhere_if_silent(peer) => match never {},
+            () = self.leave_if_slow(peer, race_at) => {}
         }
         let now = self.env.now();
         if now - began > SLOW_PING {
@@ -139,26 +141,7 @@ impl Hosts {
         Some(now - sent)
     }
 
-    /// Returns only if it has replaced the connection, whose calls then fail and are sent again.
-    async fn replace_if_crawling(&self, peer: &Peer, race_at: Instant) {
-        self.env.sleep_until(race_at).await;
-        self.budget.spend(Purpose::Dial, Priority::Normal).await;
-        let fresh = self.peer(peer.address());
-        fresh.set_timeout_factor(self.state.lock().health.timeout_factor(self.env.now()));
-        if fresh.call(&WatchRoutes { known: u64::MAX, wait_ms: 0 }).await.is_err() {
-            return std::future::pending().await;
-        }
-        // A host or a network that has just recovered answers both, in either order.
-        self.env.sleep(LATE_AFTER).await;
-        self.env.count("crawling_connection_replaced");
-        let mut state = self.state.lock();
-        if state.is_in_use(peer) {
-            state.peers.insert(peer.address().clone(), fresh);
-        }
-        peer.disconnect();
-    }
-
-    async fn watch_elsewhere_if_silent(self: &Arc<Self>, peer: &Peer) -> Infallible {
+    pub(super) async fn watch_elsewhere_if_silent(self: &Arc<Self>, peer: &Peer) -> Infallible {
         let (since, suspect) = (self.env.now(), peer.address());
         let loss_timeout = self.state.lock().health.loss_timeout(since);
         // A timeout may have made that long. But if a host has sent news since, the network works, and more news may follow.

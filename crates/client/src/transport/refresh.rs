@@ -111,7 +111,7 @@ impl Hosts {
 
     /// Requests that wait for a container's former owner, or at a host that has left, fail now and are sent again.
     pub(super) fn learn_changes(self: &Arc<Self>, state: &mut State, version: u64, changes: &RouteChanges) {
-        let (State { routing, health, peers, watches, search, routes_fetched_at, .. }, now) =
+        let (State { routing, health, peers, bulk, watches, search, routes_fetched_at, .. }, now) =
             (state, self.env.now());
         let changes = &*routing.routes().spell_out(changes);
         if !routing.is_news(version, changes) {
@@ -140,6 +140,7 @@ impl Hosts {
                     if routing.is_gateway(host) || !peers.get(host).is_some_and(Peer::is_idle) {
                         peers.remove(host).inspect(Peer::disconnect);
                     }
+                    bulk.remove_if(|peer| peer.address() == host).iter().for_each(Peer::disconnect);
                 }
                 _ => {}
             }

@@ -175,7 +175,9 @@ impl Awaited {
             Self::Controller => {
                 "it is waiting itself, for a transaction's other participants, for a host, or for its log's quorum"
             }
-            Self::Writes => "they are throttled, since the log is short of room or the hosts are overloaded",
+            Self::Writes => {
+                "the network is slow, or they are throttled, since the log is short of room or the hosts are overloaded"
+            }
             Self::Reads => "a host is slow to answer",
         }
     }

@@ -3,8 +3,8 @@
 use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -16,6 +16,8 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, ReadBuf};
+
+use super::narrow_link::NarrowLink;
 
 /// What an event costs a network by a connection, for each packet that it costs as a datagram.
 const CONNECTION_PACKETS: u32 = 3;
@@ -39,6 +41,7 @@ pub struct Meter {
     crawling_connections: AtomicUsize,
     /// How long each packet occupies the machine's link, and when that is next free.
     link: Mutex<Option<(Duration, Instant)>>,
+    narrow_link: OnceLock<Arc<NarrowLink>>,
 }
 
 impl Meter {
@@ -103,6 +106,11 @@ impl Meter {
         *link = Some((Duration::from_secs(1) / per_second, link.map_or(now, |(_, free_at)| free_at)));
     }
 
+    /// All connections that are made from now on share this rate, each way.
+    pub fn limit_bytes(&self, per_second: u32) {
+        self.narrow_link.get_or_init(|| Arc::new(NarrowLink::new(per_second)));
+    }
+
     /// When these packets are through, if the link is limited. A connection's are never dropped for good.
     fn queue(&self, packets: u32, now: Instant) -> Option<Instant> {
         let mut link = self.link.lock();
@@ -155,7 +163,11 @@ impl Platform for Metered {
     async fn connect(&self, address: &Address) -> io::Result<Socket> {
         let number = self.1.connections.fetch_add(1, Relaxed);
         self.0.sleep(Duration::from_millis(self.1.connect_ms.load(Relaxed) as u64)).await;
-        let Socket { reader, writer, .. } = self.0.connect(address).await?;
+        let socket = self.0.connect(address).await?;
+        let Socket { reader, writer, .. } = match self.1.narrow_link.get() {
+            Some(link) => link.carry(&self.0, socket),
+            None => socket,
+        };
         self.1.sockets.fetch_add(1, Relaxed);
         let (env, meter) = (self.0.clone(), self.1.clone());
         Ok(Socket::new(Incoming { reader, env, meter, number, delayed: Vec::new(), delay: None }, writer))

@@ -64,6 +64,9 @@ pub(super) struct Connection {
     called: Notify,
     ticker: Ticker,
     heard: AtomicBool,
+    /// See [`Progress`].
+    acknowledged_bytes: AtomicU32,
+    received_bytes: AtomicU32,
     pub is_mid_frame: AtomicBool,
     pub has_missed_heartbeat: AtomicBool,
     connected: AtomicBool,
@@ -74,6 +77,21 @@ pub(super) struct Connection {
     protocol: Protocol,
     /// Only between two nodes of one cluster.
     level: Option<Arc<ClusterLevel>>,
+}
+
+/// How many bytes have arrived at each end of a connection. The counts wrap around.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    acknowledged_bytes: u32,
+    received_bytes: u32,
+}
+
+impl Progress {
+    /// How many bytes have reached the server since then, and how many the caller.
+    pub fn since(self, earlier: Self) -> (u64, u64) {
+        let sent_bytes = self.acknowledged_bytes.wrapping_sub(earlier.acknowledged_bytes);
+        (sent_bytes.into(), self.received_bytes.wrapping_sub(earlier.received_bytes).into())
+    }
 }
 
 /// What a caller says in its hello.
@@ -127,6 +145,8 @@ impl Connection {
             called: Notify::new(),
             ticker: Ticker::default(),
             heard: AtomicBool::new(false),
+            acknowledged_bytes: AtomicU32::new(0),
+            received_bytes: AtomicU32::new(0),
             is_mid_frame: AtomicBool::new(false),
             has_missed_heartbeat: AtomicBool::new(false),
             connected: AtomicBool::new(false),
@@ -159,6 +179,13 @@ impl Connection {
 
     pub fn has_older_server(&self) -> bool {
         matches!(self.calls.lock().version, CallingVersion::Previous(_))
+    }
+
+    pub fn progress(&self) -> Progress {
+        Progress {
+            acknowledged_bytes: self.acknowledged_bytes.load(Relaxed),
+            received_bytes: self.received_bytes.load(Relaxed),
+        }
     }
 
     pub fn unsent_bytes(&self) -> usize {
@@ -287,13 +314,15 @@ impl Connection {
         inbox: &mut Inbox,
     ) -> Result<Infallible, Broken> {
         loop {
-            let on_bytes = || {
+            let on_bytes = |bytes| {
+                self.received_bytes.fetch_add(bytes as u32, Relaxed);
                 [&self.heard, &self.is_mid_frame].iter().for_each(|it| it.store(true, Relaxed));
                 self.ticker.interrupt();
             };
             let mut frame = inbox.next(on_bytes).await?;
             self.is_mid_frame.store(inbox.has_bytes(), Relaxed);
-            let Header { kind, id, level, .. } = frame.header;
+            let Header { kind, id, level, credit_bytes, .. } = frame.header;
+            self.acknowledged_bytes.store(credit_bytes, Relaxed);
             self.level.iter().for_each(|ours| ours.raise(level));
             let mut calls = self.calls.lock();
             calls.version.receive(&mut frame, || calls.waiting.get(&id).map(|call| call.method))?;

@@ -68,6 +68,8 @@ pub(super) struct Header {
     pub kind: Kind,
     pub method: Method,
     pub id: CallId,
+    /// From a server, how many of the caller's bytes it has read, modulo 2^32. A caller has no other way to tell a slow
+    /// upload from a stalled one, since its socket takes megabytes at once.
     pub credit_bytes: u32,
     /// The caller expects a long wait. While all its calls say so, heartbeats are [`DEFERRAL_SLOWS_BY`] times as rare.
     pub is_deferrable: bool,

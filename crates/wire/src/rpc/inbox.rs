@@ -92,8 +92,8 @@ impl Inbox {
         Ok(taken)
     }
 
-    /// Calls `heard` whenever bytes arrive, because a large frame on a slow link is no sign of death.
-    pub async fn next(&mut self, heard: impl Fn()) -> Result<Frame, Broken> {
+    /// Tells `heard` how many bytes have come whenever some do, because a large frame on a slow link is no sign of death.
+    pub async fn next(&mut self, heard: impl Fn(usize)) -> Result<Frame, Broken> {
         loop {
             match Frame::decode(&mut self.buffer)? {
                 Decoded::Frame(frame) => {
@@ -104,9 +104,8 @@ impl Inbox {
                     self.settle();
                     return Ok(frame);
                 }
-                Decoded::Incomplete { missing_bytes } => self.fill(missing_bytes).await?,
+                Decoded::Incomplete { missing_bytes } => heard(self.fill(missing_bytes).await?),
             }
-            heard();
         }
     }
 
@@ -122,7 +121,7 @@ impl Inbox {
         }
     }
 
-    async fn fill(&mut self, missing_bytes: usize) -> io::Result<()> {
+    async fn fill(&mut self, missing_bytes: usize) -> io::Result<usize> {
         // A busy connection must not keep the thread from the quiet ones.
         if self.bytes_since_yield >= MAX_BYTES_BEFORE_YIELD {
             self.bytes_since_yield = 0;
@@ -140,7 +139,7 @@ impl Inbox {
         if let Some(seat) = self.seat.as_ref().filter(|_| self.charged_bytes > 0) {
             seat.moved(0, 0);
         }
-        Ok(())
+        Ok(read)
     }
 
     /// Making room moves what has arrived of a frame, so it is made once, for all of it.

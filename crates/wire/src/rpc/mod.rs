@@ -34,7 +34,7 @@ mod shown_token;
 mod ticker;
 
 pub use client_releases::ClientReleases;
-pub use connection::BACKPRESSURE_RENEWAL;
+pub use connection::{BACKPRESSURE_RENEWAL, Progress};
 pub use connection_limits::ServerLimits;
 pub use frame::{MAX_BODY_BYTES, MAX_HEAD_BYTES};
 pub use gate::{Gate, Trusted};

@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -77,6 +78,8 @@ pub(super) struct Outbox {
     filled: Notify,
     drained: Notify,
     backed_up: Notify,
+    /// Always 0 at a caller.
+    acknowledged_bytes: AtomicU32,
     seat: Option<Arc<ConnectionPermit>>,
 }
 
@@ -119,6 +122,11 @@ impl Outbox {
         Self { queue: Mutex::new(queue), seat, ..Self::default() }
     }
 
+    /// Has a server's later frames tell the caller that so many more of its bytes have arrived.
+    pub fn acknowledge(&self, bytes: usize) {
+        self.acknowledged_bytes.fetch_add(bytes as u32, Relaxed);
+    }
+
     /// Queues a frame and gives its size. Fails, with nothing queued, only if it is too large.
     pub fn push(&self, header: Header, head: Head, body: &[Bytes]) -> Result<usize> {
         self.push_charged(header, head, body, None)
@@ -146,7 +154,8 @@ impl Outbox {
         head.put(&mut queue.gathered);
         let head_bytes = queue.gathered.len() - start - HEADER_BYTES;
         check_sizes(head_bytes, body_bytes).inspect_err(|_| queue.gathered.truncate(start))?;
-        header.write(&mut queue.gathered[start..], body_bytes);
+        let credit_bytes = header.credit_bytes.max(self.acknowledged_bytes.load(Relaxed));
+        Header { credit_bytes, ..header }.write(&mut queue.gathered[start..], body_bytes);
         queue.gathered.reserve(body.iter().map(Bytes::len).filter(|bytes| *bytes < COPY_BELOW_BYTES).sum());
         for part in body {
             if part.len() < COPY_BELOW_BYTES {

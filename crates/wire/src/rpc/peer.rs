@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 
-use super::connection::{CallerRole, Connection, Greeting, Waiter};
+use super::connection::{CallerRole, Connection, Greeting, Progress, Waiter};
 use super::frame::{CallId, Header, Kind};
 use super::outbox::Head;
 use super::replies::{Replies, Reply, ReplyFrame};
@@ -182,6 +182,12 @@ impl Peer {
     /// How much of its calls this process still holds, since the socket has not taken it.
     pub fn unsent_bytes(&self) -> usize {
         self.0.connection.lock().as_ref().map_or(0, |(connection, _)| connection.unsent_bytes())
+    }
+
+    /// That of the connection which is open, so it starts again with the next.
+    pub fn progress(&self) -> Progress {
+        let slot = self.0.connection.lock();
+        slot.as_ref().filter(|(it, _)| !it.is_closed()).map(|(it, _)| it.progress()).unwrap_or_default()
     }
 
     pub fn shares_connection_with(&self, other: &Self) -> bool {

@@ -457,7 +457,7 @@ impl Server {
         last_id: &mut CallId,
     ) -> Result<(), Broken> {
         session.room_for_request().await;
-        let mut frame = inbox.next(|| session.note_bytes()).await?;
+        let mut frame = inbox.next(|bytes| session.note_bytes(bytes)).await?;
         session.note_frame();
         let Header { kind, method, id, credit_bytes, is_translated, .. } = frame.header;
         match kind {

@@ -217,7 +217,8 @@ impl Session {
         }
     }
 
-    pub fn note_bytes(&self) {
+    pub fn note_bytes(&self, bytes: usize) {
+        self.outbox.acknowledge(bytes);
         self.is_receiving.store(true, Relaxed);
         self.note_heard();
     }

@@ -21,8 +21,8 @@ async fn an_idle_connection_holds_no_buffer() {
     let (mut caller, mut inbox) = connect();
     for body_bytes in [0, 1000, 30_000, 1 << 20] {
         caller.write_all(&frame(body_bytes)).await.unwrap();
-        assert!(inbox.next(|| ()).await.unwrap().body == vec![7; body_bytes]);
-        assert!(inbox.next(|| ()).now_or_never().is_none());
+        assert!(inbox.next(drop).await.unwrap().body == vec![7; body_bytes]);
+        assert!(inbox.next(drop).now_or_never().is_none());
         assert_eq!((inbox.buffer.capacity(), inbox.charged_bytes), (0, 0));
     }
 }
@@ -33,10 +33,10 @@ async fn a_small_frame_that_waits_behind_another_keeps_only_a_small_buffer() {
     let (mut caller, mut inbox) = connect();
     for first_bytes in [100, 1 << 20] {
         caller.write_all(&[frame(first_bytes), frame(1000)].concat()).await.unwrap();
-        inbox.next(|| ()).await.unwrap();
+        inbox.next(drop).await.unwrap();
         assert!(inbox.has_bytes() && inbox.buffer.capacity() <= UNCOUNTED_BYTES);
         assert_eq!(inbox.charged_bytes, 0);
-        assert_eq!(inbox.next(|| ()).await.unwrap().body.len(), 1000);
+        assert_eq!(inbox.next(drop).await.unwrap().body.len(), 1000);
     }
 }
 
@@ -45,7 +45,7 @@ async fn an_unfinished_frame_is_charged_for_its_own_size() {
     for (body_bytes, charged) in [(1000, 0..1), (1 << 20, 1_000_000..1_100_000)] {
         let (mut caller, mut inbox) = connect();
         caller.write_all(&frame(body_bytes)[..100]).await.unwrap();
-        assert!(inbox.next(|| ()).now_or_never().is_none());
+        assert!(inbox.next(drop).now_or_never().is_none());
         assert!(charged.contains(&inbox.charged_bytes), "{}", inbox.charged_bytes);
     }
 }
