@@ -296,6 +296,7 @@ impl Leader {
     pub(super) fn place_containers(&mut self) {
         self.hosts.placement.begin(self.now);
         self.context.env.count("containers_reviewed");
+        self.hosts.controllers.machines().into_iter().for_each(|it| self.hosts.placer.note_controllers(it));
         std::mem::take(&mut self.hosts.condemned).into_iter().for_each(|host| self.condemn(host));
         while let Some(change) =
             self.hosts.placer.next_change(&self.journal.state().placement, &self.hosts.spread, self.now)

@@ -11,6 +11,7 @@ mod ranking;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use anabranch_model::topology::reserved;
 use anabranch_model::{Address, ContainerId, Latencies, Machine, NodeName, OwnerEpoch};
 use anabranch_registry::records::HostRecord;
 use anabranch_wire::calls::control::{Pending, Problem};
@@ -54,6 +55,9 @@ pub struct ContainerPlacer {
     settings: Settings,
     /// The number of each host's failure domain. `None` while the stand-ins have yet to follow a change of the hosts.
     domains: Option<BTreeMap<NodeName, usize>>,
+    with_controllers: BTreeSet<Machine>,
+    /// The hosts on machines that are reserved for controllers, as of the latest stand-ins.
+    reserved: BTreeSet<NodeName>,
     /// When a zone was found lost, if one is.
     zone_lost_at: Option<Instant>,
     homecomings: Homecomings,
@@ -151,6 +155,8 @@ impl ContainerPlacer {
             unheard_before: BTreeSet::new(),
             settings: settings.clone(),
             domains: None,
+            with_controllers: BTreeSet::new(),
+            reserved: BTreeSet::new(),
             zone_lost_at: None,
             homecomings: Homecomings::default(),
             began: now,
@@ -195,6 +201,11 @@ impl ContainerPlacer {
             (contact.link, contact.containers) = (Link::Broken, Vec::new());
         }
         moved
+    }
+
+    pub fn note_controllers(&mut self, machines: BTreeSet<Machine>) {
+        self.domains.take_if(|_| machines != self.with_controllers);
+        self.with_controllers = machines;
     }
 
     /// The containers whose owners run on a machine.
@@ -508,7 +519,11 @@ impl ContainerPlacer {
             return Vec::new();
         }
         let hosts = Vec::from_iter(self.contacts.values().map(|contact| &contact.record));
-        stand_ins::choose(placement, &hosts, self.domains.insert(stand_ins::failure_domains(&hosts)))
+        let machines = reserved(hosts.iter().map(|it| &it.machine), &self.with_controllers);
+        self.reserved =
+            hosts.iter().filter(|it| machines.contains(&it.machine)).map(|it| it.name.clone()).collect();
+        let domains = self.domains.insert(stand_ins::failure_domains(&hosts));
+        stand_ins::choose(placement, &hosts, domains, &self.reserved)
     }
 
     /// Goes through the containers once.

@@ -5,6 +5,7 @@
 //!
 //! A host has room for half as many containers again as its own. It gets more only while no other that works has room,
 //! however much more prompt it is just then. In a noisy cluster, the one host that nobody doubts would otherwise get them all.
+//! That is often an idle one beside a controller, so those get a container with segments only if no other has room.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use anabranch_wire::calls::health::Component;
 use super::moves::{has_failed, is_fit};
 use super::{ContainerPlacer, Link};
 use crate::policy::SegmentPlacer;
+use crate::policy::stand_ins::room_for_guests;
 use crate::state::{ContainerAssignment, Placement, SeatChange};
 
 /// What each host will have once the moves that are under way have ended. It is worked out only if a container must move, or is away.
@@ -120,7 +122,7 @@ impl ContainerPlacer {
     /// How many containers a host would have beyond its room, with this one.
     fn excess(&self, host: &NodeName, container: ContainerId, loads: &Loads) -> usize {
         let own = self.record_of(host).map_or(1, |it| it.containers.max(1)) as usize;
-        (loads.at(host).filter(|it| *it != container).count() + 1).saturating_sub(own + own.div_ceil(2))
+        (loads.at(host).filter(|it| *it != container).count() + 1).saturating_sub(own + room_for_guests(own))
     }
 
     /// A new leader hears the hosts in no particular order, and the first must not be given what was planned for the others.
@@ -189,6 +191,7 @@ impl ContainerPlacer {
                 (self.lacks_storage(host), placement.draining.contains(*host)),
                 (
                     self.excess(host, container, loads),
+                    self.reserved.contains(*host) != self.reserved.contains(&seat.preferred_host),
                     self.doubted.contains(&Component::Host((*host).clone())),
                 ),
                 missed(host),

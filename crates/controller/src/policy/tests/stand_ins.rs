@@ -37,6 +37,18 @@ impl Cluster {
         cluster
     }
 
+    fn with_controllers_on(mut self, hosts: &[usize]) -> Self {
+        self.placer.note_controllers(hosts.iter().map(|&it| name(it).as_str().parse().unwrap()).collect());
+        self.place();
+        self
+    }
+
+    /// How many containers of other hosts than these are on one of them.
+    fn guests_of(&self, hosts: &[usize]) -> usize {
+        let is_among = |host: &NodeName| hosts.iter().any(|&it| name(it) == *host);
+        self.away().filter(|seat| is_among(&seat.host) && !is_among(&seat.preferred_host)).count()
+    }
+
     fn add(&mut self, host: usize) -> Vec<Vec<(ContainerId, SeatChange)>> {
         self.placer.enrol(HostRecord {
             name: name(host),
@@ -140,6 +152,41 @@ fn the_one_host_that_nobody_doubts_gets_no_more_than_its_part_of_a_lost_zone() {
     cluster.placer.doubted = (2..18).map(|host| Component::Host(name(host))).collect();
     cluster.crash((0..18).step_by(3));
     assert_eq!((cluster.away().count(), cluster.most_on_one_host()), (12, 3));
+}
+
+#[test]
+fn the_hosts_beside_controllers_get_no_container_with_segments_while_others_have_room() {
+    let shapes = [(30, 3, 2), (30, 3, 4), (150, 3, 2), (40, 4, 2), (30, 0, 2)];
+    for ((hosts, zones, containers), are_others_doubted) in
+        shapes.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        for first in 0..4 {
+            let mut cluster = Cluster::new(hosts, zones, containers).with_controllers_on(&[0, 1, 2]);
+            let doubted = (3..hosts).filter(|_| are_others_doubted);
+            cluster.placer.doubted = doubted.map(|host| Component::Host(name(host))).collect();
+            let lost = Vec::from_iter(
+                (0..hosts).filter(|host| host % [zones, hosts][usize::from(zones == 0)] == first),
+            );
+            cluster.crash(lost.clone());
+            assert_eq!(cluster.away().count(), lost.len() * containers as usize);
+            assert_eq!(cluster.guests_of(&[0, 1, 2]), 0, "{hosts} hosts, {zones} zones, without {lost:?}");
+            assert!(cluster.most_on_one_host() <= containers * 3 / 2);
+            assert!(
+                cluster.away().all(|seat| are_others_doubted || seat.stand_in.as_ref() == Some(&seat.host))
+            );
+        }
+    }
+}
+
+#[test]
+fn the_hosts_beside_controllers_stand_in_if_the_cluster_is_small_or_the_others_lack_room() {
+    for (hosts, controllers, guests) in [(27, [0, 1, 2], 2), (30, [1, 2, 4], 3)] {
+        let mut cluster = Cluster::new(hosts, 3, 2).with_controllers_on(&controllers);
+        cluster.crash((0..hosts).step_by(3));
+        let reserved = Vec::from_iter(controllers.into_iter().filter(|it| it % 3 != 0));
+        assert_eq!((cluster.guests_of(&reserved), cluster.most_on_one_host()), (guests, 3));
+        assert!(cluster.away().all(|seat| seat.stand_in.as_ref() == Some(&seat.host)));
+    }
 }
 
 #[test]
