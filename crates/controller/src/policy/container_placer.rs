@@ -18,6 +18,8 @@ use anabranch_wire::calls::control::{Pending, Problem};
 use anabranch_wire::calls::health::{Component, Reach};
 use anabranch_wire::calls::orders::{ContainerReport, ObjectCheck, Phase};
 use anabranch_wire::calls::registry::MemberId;
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
 
 use self::colocation::Stay;
 use self::homecomings::Homecomings;
@@ -64,7 +66,8 @@ pub struct ContainerPlacer {
     began: Instant,
     /// When the controller itself last lacked log servers.
     lacked_quorum: Option<Instant>,
-    contacts: BTreeMap<NodeName, Contact>,
+    /// In the order of their names. Each review looks up every container's host a dozen times.
+    contacts: IndexMap<NodeName, Contact, FxBuildHasher>,
     outages: BTreeMap<ContainerId, Outage>,
     stays: BTreeMap<ContainerId, Stay>,
     /// When an overload first kept each container from going home, and its owner's epoch then.
@@ -189,7 +192,7 @@ impl ContainerPlacer {
                 registry_changed_at: self.began,
                 failing_pulls: BTreeMap::new(),
             };
-            self.contacts.insert(contact.record.name.clone(), contact);
+            self.contacts.insert_sorted(contact.record.name.clone(), contact);
             self.domains = None;
             return true;
         };
@@ -219,7 +222,7 @@ impl ContainerPlacer {
     }
 
     pub fn forget(&mut self, host: &NodeName) {
-        self.contacts.remove(host);
+        self.contacts.shift_remove(host);
         self.domains = None;
         self.damping.forget(host);
     }
