@@ -70,8 +70,7 @@ pub(super) fn is_late(delay: Duration, usual: Duration) -> bool {
 
 /// The lower one, or zero.
 fn median(mut spans: Vec<Duration>) -> Duration {
-    spans.sort_unstable();
-    spans.get(spans.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    spans.len().checked_sub(1).map_or(Duration::ZERO, |last| *spans.select_nth_unstable(last / 2).1)
 }
 
 impl Health {
@@ -96,22 +95,29 @@ impl Health {
             self.observers.retain(|_, observer| is_recent(observer.reported));
             self.usual_delays = Some((now, self.usual_delays()));
         }
-        let (mut before, mut shortage, onset) =
-            self.observers.remove(&observer).map(|it| (it.links, it.shortage, it.onset)).unwrap_or_default();
-        let lateness = before.iter().find_map(|link| link.lateness_until(reports));
-        let onset = lateness.map(|it| (it, now)).or(onset.filter(|&(_, at)| now < at + self.report_interval));
-        let links = Vec::from_iter(reports.iter().map(|report| {
-            let is_same = |link: &mut Link| {
-                link.report.subject == report.subject && link.report.samples <= report.samples
-            };
-            let mut link = before.extract_if(.., is_same).next().unwrap_or_else(|| Link::new(report, now));
+        let new = || Observer { reported: now, links: Vec::new(), shortage: VecDeque::new(), onset: None };
+        let Observer { reported, links, shortage, onset } =
+            self.observers.entry(observer.clone()).or_insert_with(new);
+        *reported = now;
+        let lateness = links.iter().find_map(|link| link.lateness_until(reports));
+        *onset = lateness.map(|it| (it, now)).or(onset.filter(|&(_, at)| now < at + self.report_interval));
+        for (place, report) in reports.iter().enumerate() {
+            let is_same =
+                |link: &Link| link.report.subject == report.subject && link.report.samples <= report.samples;
+            // Links are mostly reported in the same order as before, and then none moves.
+            match links[place..].iter().position(is_same) {
+                Some(later) => links[place..=place + later].rotate_right(1),
+                None => links.insert(place, Link::new(report, now)),
+            }
+            let link = &mut links[place];
             self.has_suspicion |= matches!(report.subject.link_kind(), LinkKind::Probes | LinkKind::Appends)
                 && report.answers.since(&link.report.answers, SUSPICIOUS_DELAY) > 0;
             (link.report, link.overdue) = (report.clone(), report.overdue(reports));
             let is_stalled = report.unanswered_age >= Some(self.report_interval);
             link.stalled = is_stalled.then_some(now).or(link.stalled.filter(|&at| is_recent(at)));
-            link.delays.retain(|&(at, _)| is_recent(at));
-            link.complaints.retain(|&(at, _)| is_recent(at));
+            for oldest_first in [&mut link.delays, &mut link.complaints] {
+                while oldest_first.pop_front_if(|(at, _)| !is_recent(*at)).is_some() {}
+            }
             if let Some(delay) =
                 link.end_interval(self.report_interval, now).filter(|it| *it > TOLERATED_DELAY)
             {
@@ -122,12 +128,11 @@ impl Health {
                 let degrees = [excess, excess / SEVERE_FACTOR].into_iter().filter(|it| is_late(*it, usual));
                 link.complaints.extend(degrees.map(|_| (now, delay)));
             }
-            link
-        }));
+        }
+        links.truncate(reports.len());
         let lateness = links.iter().find_map(Link::lasting_lateness);
         shortage.retain(|&(earlier, at)| now < at + SHORTAGE_KEPT_FOR && Some(earlier) > lateness);
         shortage.extend(lateness.map(|it| (it, now)));
-        self.observers.insert(observer, Observer { reported: now, links, shortage, onset });
     }
 
     /// The complaints that an overload explains are forgotten, or they would be held against some node afterwards.
@@ -208,8 +213,8 @@ impl Health {
                 .extend(link.delays.back().map(|it| it.1));
         }
         let quartile = |(kind, mut delays): (_, Vec<Duration>)| {
-            delays.sort_unstable();
-            Some((kind, *delays.get(delays.len() / 4)?))
+            let count = delays.len();
+            (count > 0).then(|| (kind, *delays.select_nth_unstable(count / 4).1))
         };
         by_kind.into_iter().filter_map(quartile).collect()
     }
