@@ -48,7 +48,7 @@ pub struct NodeArgs {
     insecure: bool,
 
     /// The most threads that serve requests. By default a host has one for each core, up to 32 and to one for every
-    /// 500MB of --memory, and uses more than one only while it needs them. Other roles have one
+    /// 500MB of --memory, and a controller has two. Both use more than one only while they need them. Other roles have one
     #[arg(long)]
     threads: Option<NonZeroUsize>,
 }
@@ -83,7 +83,7 @@ impl NodeArgs {
         let mut runtime = Builder::new_current_thread();
         nap::when_busy(&mut runtime);
         let threads = self.threads.unwrap_or(cores.min(most_threads));
-        ensure!(threads.get() <= MOST_THREADS, "a host can have at most {MOST_THREADS} --threads");
+        ensure!(threads.get() <= MOST_THREADS, "a node can have at most {MOST_THREADS} --threads");
         self.run_on(runtime, threads, async |env| role(env, threads.get()).await)
     }
 

@@ -1,6 +1,7 @@
 //! `anabranch controller`.
 
 use std::convert::Infallible;
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anabranch_http::monitor;
@@ -12,6 +13,9 @@ use clap::Args;
 use crate::logs::LogArgs;
 use crate::node::{NodeArgs, RegistryArgs, announce, while_current};
 use crate::units;
+
+/// One for the state, and one for the connections.
+const MOST_THREADS: NonZeroUsize = NonZeroUsize::new(2).unwrap();
 
 #[derive(Args)]
 pub struct Settings {
@@ -75,7 +79,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         log: settings.logs.settings(),
         ..defaults
     };
-    settings.node.run(async |env| -> Result<Infallible> {
+    settings.node.run_on_cores(MOST_THREADS, async |env, _| -> Result<Infallible> {
         #[cfg(target_os = "linux")]
         anabranch_memory::headroom::keep_under_load(&env, &[anabranch_platform::Timing::Commit]);
         let listener = settings.node.listen(&env).await?;

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_ledger::{IfMissing, Log, LogClient, Node, Replicated, Stopped, Wait};
 use anabranch_model::{Address, ClusterId, Error, LogId, NodeName, OwnerEpoch, Result};
-use anabranch_platform::{Backoff, Env, Listener};
+use anabranch_platform::{Backoff, Env, Listener, Priority};
 use anabranch_registry::first_start::{AWAITING_INIT, ControllerAnswer};
 use anabranch_registry::records::{LogRecord, Owner};
 use anabranch_registry::{Incarnation, QuotaStore, Registry, Tokens};
@@ -131,7 +131,8 @@ async fn serve(
     settings: Settings,
 ) -> Error {
     let peer_settings = PeerSettings { cluster: Some(cluster), rpc_timeout: settings.rpc_timeout };
-    let peers = Arc::new(Peers::of_node(env, peer_settings, logs.registration()));
+    let network = env.shard(Priority::Urgent);
+    let peers = Arc::new(Peers::of_node(&network, peer_settings, logs.registration()));
     let tokens = env.is_secure().then(|| Tokens::follow(env, registry.clone()));
     if let Some(tokens) = &tokens {
         tokens.gossip().take_every_turn();
@@ -148,6 +149,7 @@ async fn serve(
     let (name, standbys) = (node.name.clone(), Standbys::default());
     let context = ControllerContext {
         env: env.clone(),
+        network,
         name,
         machine: node.machine.clone(),
         registry,
@@ -223,7 +225,8 @@ fn server(
     let (for_probes, logs, registry) = (env.clone(), context.logs.clone(), context.registry.clone());
     let handover = context.handover.clone();
     let (probed, called, followed) = (gauge.clone(), gauge.clone(), beacon_keys.clone());
-    Server::new(env, Some(cluster))
+    // Probes and standbys are hastened, which brings them to the main thread. So they notice if that hangs.
+    Server::new(&context.network, Some(cluster))
         .with_boot(context.logs.boot())
         .with_membership(context.logs.membership())
         .serve(move |call| take_health_call(&for_probes, &probed, call))

@@ -187,7 +187,9 @@ impl Leader {
                     assign,
                     heard,
                 };
-                self.hosts.monitors.insert(host, self.context.env.spawn(join(monitor.run(), news).map(drop)));
+                self.hosts
+                    .monitors
+                    .insert(host, self.context.network.spawn(join(monitor.run(), news).map(drop)));
             }
         }
         self.hosts.health.zones = zones_of(&self.context.registry, self.hosts.placer.records());

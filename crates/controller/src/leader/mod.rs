@@ -93,6 +93,8 @@ const INTAKE_SIZE: usize = 16_384;
 #[derive(Clone)]
 pub struct ControllerContext {
     pub env: Env,
+    /// For the tasks that only encode, send, receive and decode. They leave the main thread while the process is busy.
+    pub network: Env,
     pub name: NodeName,
     pub machine: Machine,
     pub registry: Registry,

@@ -121,7 +121,7 @@ impl Monitor {
         let (host, events) = (self.host.clone(), self.events.clone());
         let deliver = move |links| drop(events.send(HostEvent::Observed(host.clone(), links)));
         let observer = (self.host.clone(), self.peer.clone());
-        let _links = self.context.env.spawn(follow_links(self.context.clone(), observer, None, deliver));
+        let _links = self.context.network.spawn(follow_links(self.context.clone(), observer, None, deliver));
         let mut backoff =
             Backoff::new(self.context.settings.tick / 10, self.context.settings.rpc_timeout / 4);
         loop {

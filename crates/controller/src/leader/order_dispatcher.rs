@@ -435,7 +435,7 @@ impl OrderSender {
         (self.departure, self.has_gap) = (None, false);
         (self.was_full, self.called) = (self.sent < self.durable, Some(now));
         let sent = Sent { at: now, last_order: self.sent, is_pipelined: request.first > accepted.next() };
-        self.obeying.begin(&context.env, sent, |call_in_flight| async move {
+        self.obeying.begin(&context.network, sent, |call_in_flight| async move {
             if let Some(pause) = pause {
                 env.count("orders_sent_in_vain");
                 env.sleep(pause).await;
