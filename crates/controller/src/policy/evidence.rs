@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_wire::calls::health::{Component, LinkKind, PlacesReport, Verdict};
 use anabranch_wire::links::SAMPLE_INTERVAL;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::confirmation::Tally;
 use super::health::{Link, is_late};
@@ -96,15 +97,15 @@ impl<'a> Edge<'a> {
 
 #[derive(Clone)]
 pub struct Evidence<'a> {
-    /// By subject, and by observer.
-    inbound: BTreeMap<&'a Component, Vec<Edge<'a>>>,
-    outbound: BTreeMap<&'a Component, Vec<Edge<'a>>>,
+    /// By subject, and by observer. Nothing depends on their order.
+    inbound: FxHashMap<&'a Component, Vec<Edge<'a>>>,
+    outbound: FxHashMap<&'a Component, Vec<Edge<'a>>>,
     backgrounds: BTreeMap<LinkKind, Background>,
     /// With those that are overloaded.
-    sick: BTreeSet<Component>,
+    sick: FxHashSet<Component>,
     overload: &'a Overload,
     /// The nodes that have given a sign of life within the silence timeout.
-    heard: BTreeSet<&'a Component>,
+    heard: FxHashSet<&'a Component>,
     silence_timeout: Duration,
     /// The delay that most hosts' own stalls could have caused lately.
     common_stall: Duration,
@@ -122,13 +123,13 @@ struct Background {
 impl<'a> Evidence<'a> {
     pub(super) fn new(
         edges: &[Edge<'a>],
-        mut sick: BTreeSet<Component>,
+        sick: BTreeSet<Component>,
         overload: &'a Overload,
-        heard: BTreeSet<&'a Component>,
+        heard: FxHashSet<&'a Component>,
         silence_timeout: Duration,
         shortage_grace: Duration,
     ) -> Self {
-        sick.extend(overload.nodes.iter().cloned());
+        let sick = sick.into_iter().chain(overload.nodes.iter().cloned()).collect();
         let (inbound, outbound, backgrounds) = Default::default();
         let mut evidence = Self {
             inbound,
@@ -143,7 +144,9 @@ impl<'a> Evidence<'a> {
         };
         for &edge in edges {
             evidence.inbound.entry(edge.subject()).or_default().push(edge);
-            evidence.outbound.entry(edge.observer).or_default().push(edge);
+        }
+        for own in edges.chunk_by(|a, b| std::ptr::eq(a.observer, b.observer)) {
+            evidence.outbound.entry(own[0].observer).or_default().extend(own);
         }
         let worst = evidence.worst_nodes();
         let counts = |node| !worst.contains(node) && !evidence.sick.contains(node);
@@ -175,7 +178,7 @@ impl<'a> Evidence<'a> {
     }
 
     /// Of each kind, as many as could be slow at once.
-    fn worst_nodes(&self) -> BTreeSet<&'a Component> {
+    fn worst_nodes(&self) -> FxHashSet<&'a Component> {
         let limit =
             most_slow_nodes(self.inbound.keys().filter(|it| matches!(it, Component::Host(_))).count());
         let of_kind = |kind| {
@@ -240,7 +243,7 @@ impl<'a> Evidence<'a> {
 
     /// The nodes with anything against them, the most accused first.
     pub fn accused(&self) -> Vec<&'a Component> {
-        let mut counts = BTreeMap::<_, (usize, usize)>::new();
+        let mut counts = FxHashMap::<_, (usize, usize)>::default();
         for edge @ Edge { link, .. } in self.inbound.values().flatten() {
             let is_waiting = link.report.unanswered_age > Some(self.suspicion_timeout());
             if is_waiting || !link.complaints.is_empty() {
@@ -252,7 +255,7 @@ impl<'a> Evidence<'a> {
             }
         }
         let mut accused = Vec::from_iter(counts);
-        accused.sort_by_key(|&(_, counts)| Reverse(counts));
+        accused.sort_unstable_by_key(|&(node, counts)| (Reverse(counts), node));
         accused.into_iter().map(|(node, _)| node).collect()
     }
 
@@ -355,21 +358,22 @@ impl<'a> Evidence<'a> {
         Some(Verdict::Slow { delay, usual: self.background(node).delay })
     }
 
-    /// Whether its own timers were late at about that time. Those that waited for it then are not to blame.
-    fn stalled_at(&self, node: &Component, moment: Instant) -> bool {
-        let is_near = |at: Instant| at.max(moment) - at.min(moment) <= SAME_STALL;
+    /// When its own timers were late. Those that waited for it at about those times are not to blame.
+    fn stalls(&self, node: &Component) -> Vec<Instant> {
         self.outbound(node, LinkKind::Timers)
             .iter()
             .flat_map(|it| &it.link.complaints)
-            .any(|it| is_near(it.0))
+            .map(|it| it.0)
+            .collect()
     }
 
     /// What its links typically complain of, if that is bad enough to be worth a move.
     fn suspected_delay(&self, node: &Component) -> Option<Duration> {
         let (inbound, edges, background) =
             (self.inbound(node), self.timed_links(node), self.background(node));
-        let mut delays = Vec::from_iter(edges.iter().flat_map(|edge| {
-            let is_its_own = |at| edge.subject() == node || !self.stalled_at(edge.subject(), at);
+        let mut delays = Vec::from_iter(edges.iter().filter(|it| it.complaints() > 0.0).flat_map(|edge| {
+            let stalls = if edge.subject() == node { Vec::new() } else { self.stalls(edge.subject()) };
+            let is_its_own = move |at: Instant| stalls.iter().all(|&it| at.max(it) - at.min(it) > SAME_STALL);
             edge.link.complaints.iter().filter(move |it| is_its_own(it.0)).map(|&(_, delay)| delay)
         }));
         delays.sort_unstable();

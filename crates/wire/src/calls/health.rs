@@ -103,7 +103,7 @@ pub struct Observation {
 }
 
 /// One end of a link.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Component {
     Host(NodeName),
     LogServer(NodeName),
