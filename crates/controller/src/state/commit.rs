@@ -89,7 +89,8 @@ impl State {
         self.queues.require_sent(&std::mem::take(&mut receipt.obeyed))?;
         receipt.shadows.retain(|&(_, length)| length > Offset(0));
         receipt.shadows.shrink_to_fit();
-        receipt.shadows.sort_unstable();
+        // Each stream's are mostly in order already, which only the stable sort makes use of.
+        receipt.shadows.sort();
         receipt.detours.retain(|detour| detour.length > Offset(0));
         receipt.detours.sort_unstable();
         match transaction.receipts.get(&participant) {
@@ -153,22 +154,28 @@ impl State {
         let firsts = receipt.shadows.iter().map(|&(origin, length)| (origin, ShadowPart(0), None, length));
         let detours = receipt.detours.iter().map(|it| (it.origin, it.part, Some(it.holder), it.length));
         let mut last: Option<(StreamId, &Stream)> = None;
-        firsts.chain(detours).map(move |(origin, part, holder, length)| {
-            let life = self.streams.segment(origin).expect("the receipt's origins have been checked");
-            let look_up = || (life.stream, self.streams.get(life.stream).expect("a segment's stream exists"));
-            let (_, stream) = *last.insert(last.filter(|(id, _)| *id == life.stream).unwrap_or_else(look_up));
-            Named {
-                shadow: ShadowId { txn, origin, participant: receipt.participant, part },
-                holder: holder.unwrap_or(life.segment.container),
-                length,
-                keys: life.segment.range,
-                stream,
-                targets: match life.seal {
-                    None => slice::from_ref(&life.segment),
-                    Some(_) => stream.latest.overlapping(life.segment.range),
-                },
-            }
-        })
+        // Inlined, each caller computes only the fields that it reads.
+        firsts.chain(detours).map(
+            #[inline(always)]
+            move |(origin, part, holder, length)| {
+                let life = self.streams.segment(origin).expect("the receipt's origins have been checked");
+                let look_up =
+                    || (life.stream, self.streams.get(life.stream).expect("a segment's stream exists"));
+                let (_, stream) =
+                    *last.insert(last.filter(|(id, _)| *id == life.stream).unwrap_or_else(look_up));
+                Named {
+                    shadow: ShadowId { txn, origin, participant: receipt.participant, part },
+                    holder: holder.unwrap_or(life.segment.container),
+                    length,
+                    keys: life.segment.range,
+                    stream,
+                    targets: match life.seal {
+                        None => slice::from_ref(&life.segment),
+                        Some(_) => stream.latest.overlapping(life.segment.range),
+                    },
+                }
+            },
+        )
     }
 
     /// The commit or the abort of a transaction that has all its receipts. It needs no word from any host.
@@ -176,17 +183,14 @@ impl State {
         let abort = |reason| Ok(Record::Abort(txn, reason));
         let transaction = self.transactions.get(txn).expect("only an undecided transaction is decided");
         assert!(transaction.is_complete(), "a transaction is decided only when every receipt is in");
-        let mut named = Vec::with_capacity(transaction.pieces);
-        for receipt in transaction.receipts.values() {
-            if let Err(reason) = self.require_origins(receipt) {
-                return abort(reason);
-            }
-            self.named_in(txn, receipt).for_each(|it| named.push(it));
+        if let Err(reason) = transaction.receipts.values().try_for_each(|it| self.require_origins(it)) {
+            return abort(reason);
         }
+        let named = || transaction.receipts.values().flat_map(|receipt| self.named_in(txn, receipt));
         if self.may_have_counted_a_repeat(transaction) {
             return abort(AbortReason::WrongParticipants);
         }
-        let more_pieces: usize = named.iter().map(|it| it.targets.len() - 1).sum();
+        let more_pieces: usize = named().map(|it| it.targets.len() - 1).sum();
         if transaction.pieces + more_pieces > bounds.limits.scaled_pieces {
             return abort(AbortReason::TooManyPieces);
         }
@@ -196,14 +200,20 @@ impl State {
             Err(Conflict::Certain(reason)) => return abort(reason),
             Err(Conflict::UntilPublished(stream)) => return Err(Obstacle::Stream(stream)),
         }
-        for of_stream in named.chunk_by(|a, b| a.stream.id() == b.stream.id()) {
-            let takes_merges = self.takes_merges(txn, of_stream[0].stream.id(), bounds);
-            // Neighbouring segments are mostly in one container.
-            let mut with_room = None;
-            let mut has_room = |it| with_room.replace(it) == Some(it) || takes_merges(it);
-            if let Some(obstacle) = of_stream.iter().find_map(|it| obstacle_to(it, &mut has_room)) {
-                return Err(obstacle);
+        // Neighbouring segments are mostly of one stream, and in one container.
+        let (mut with_room, mut of_stream) = (None, None);
+        let mut has_room = |to @ (stream, container)| {
+            with_room.replace(to) == Some(to) || {
+                of_stream.take_if(|(last, _)| *last != stream);
+                let (_, takes_merges) =
+                    of_stream.get_or_insert_with(|| (stream, self.takes_merges(txn, stream, bounds)));
+                takes_merges(container)
             }
+        };
+        if let Some(obstacle) =
+            named().find_map(|it| obstacle_to(&it, |container| has_room((it.stream.id(), container))))
+        {
+            return Err(obstacle);
         }
         // Like any refusal of a commit, these must be logged, or a late copy of the request could still succeed.
         if self.require_room_to_advance(advances(), &self.transactions.bill(txn).owner, bounds).is_err() {
@@ -241,7 +251,7 @@ impl State {
         self.transactions.last_commit = commit;
         let receipts = std::mem::take(&mut self.transactions.open_mut(txn).receipts);
         let mut merges = Vec::with_capacity(receipts.values().map(|receipt| receipt.shadows.len()).sum());
-        for named in receipts.values().flat_map(|receipt| self.named_in(txn, receipt)) {
+        receipts.values().flat_map(|receipt| self.named_in(txn, receipt)).for_each(|named| {
             for target in named.targets {
                 merges.push((
                     (named.stream.id(), target.container),
@@ -249,7 +259,7 @@ impl State {
                     named.bytes_for(target),
                 ));
             }
-        }
+        });
         let mut merges = Vec::from_iter(&merges);
         merges.sort_by_key(|(to, piece, _)| (*to, (piece.segment, piece.shadow)));
         receipts.values().flat_map(|receipt| &receipt.advances).for_each(|advance| self.advance(advance));
