@@ -26,6 +26,7 @@ mod loads;
 mod losses;
 mod merging;
 pub mod migration;
+mod order_map;
 mod outcomes;
 mod parts;
 mod placement;

@@ -16,6 +16,7 @@ use anabranch_wire::calls::orders::{MergeProgress, OpenTransactions, Order, Orde
 use serde::{Deserialize, Serialize};
 
 use super::Streams;
+use super::order_map::OrderMap;
 use crate::Limits;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -30,7 +31,7 @@ pub struct Queue {
     /// The latest order that frees room.
     last_reclaim: OrderNumber,
     /// Those that are not complete, each with the bytes that it merges.
-    orders: BTreeMap<OrderNumber, (Order, u64)>,
+    orders: OrderMap<(Order, u64)>,
     total: Backlog,
     /// Each stream's merges, and all other orders under `None`.
     by_stream: BTreeMap<Option<StreamId>, Backlog>,
@@ -64,7 +65,7 @@ impl Queue {
 
     /// Every order up to this one is complete.
     pub fn obeyed(&self) -> OrderNumber {
-        self.orders.first_key_value().map_or(self.last, |(first, _)| OrderNumber(first.0 - 1))
+        self.orders.first().map_or(self.last, |first| OrderNumber(first.0 - 1))
     }
 
     pub fn is_complete(&self, order: OrderNumber) -> bool {
@@ -127,7 +128,7 @@ impl Queue {
 
     /// Those that are not complete.
     pub fn between(&self, after: OrderNumber, through: OrderNumber) -> impl Iterator<Item = &Order> {
-        let orders = self.orders.range(after.next()..).take_while(move |(number, _)| **number <= through);
+        let orders = self.orders.from(after.next()).take_while(move |(number, _)| *number <= through);
         orders.map(|(_, (order, _))| order)
     }
 
@@ -140,7 +141,7 @@ impl Queue {
             backlog.weight += weight(&order) as u64;
             backlog.bytes += bytes;
         }
-        self.orders.insert(self.last, (order, bytes));
+        self.orders.push(self.last, (order, bytes));
         self.last
     }
 
@@ -250,9 +251,10 @@ impl Queues {
             .retain(|id, time| streams.get(*id).is_ok_and(|it| Some(*time) > it.retained.latest_measured));
         let done = queue
             .orders
-            .range(..=through)
+            .iter()
+            .take_while(|(number, _)| *number <= through)
             .filter(|(number, _)| answer.waiting.binary_search(number).is_err());
-        for (&number, (order, _)) in done {
+        for (number, (order, _)) in done {
             let lengths = measured(order).iter().map(|&segment| {
                 let cancelled = || streams.segment(segment).is_none().then_some(Offset(0));
                 results.get(&(number, segment)).copied().or_else(cancelled)
@@ -293,7 +295,7 @@ impl Queues {
 
     pub(super) fn complete(&mut self, container: ContainerId, number: OrderNumber) -> Order {
         let queue = self.0.entry(container).or_default();
-        let (order, bytes) = queue.orders.remove(&number).expect("only a queued order is completed");
+        let (order, bytes) = queue.orders.remove(number).expect("only a queued order is completed");
         let stream = merged_stream(&order);
         for backlog in [&mut queue.total, queue.by_stream.entry(stream).or_default()] {
             backlog.weight -= weight(&order) as u64;
