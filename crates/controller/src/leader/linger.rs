@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
-use anabranch_model::TxnId;
+use anabranch_model::{CommitNumber, TxnId};
 use anabranch_wire::calls::control::ControlCall;
 use anabranch_wire::calls::orders::Order;
+use rustc_hash::FxHashMap;
 
 use crate::state::State;
 use crate::tuning::{
@@ -28,8 +29,28 @@ pub enum Departure {
     Lingering(Duration),
 }
 
+/// Works out a commit's departure once for all its merges.
+pub struct Departures<'a> {
+    state: &'a State,
+    of_commits: FxHashMap<CommitNumber, Departure>,
+}
+
+impl<'a> Departures<'a> {
+    pub fn new(state: &'a State) -> Self {
+        Self { state, of_commits: FxHashMap::default() }
+    }
+
+    pub fn of(&mut self, order: &Order) -> Departure {
+        let work_out = || Departure::of(order, self.state);
+        match order {
+            Order::Merge { commit, .. } => *self.of_commits.entry(*commit).or_insert_with(work_out),
+            _ => work_out(),
+        }
+    }
+}
+
 impl Departure {
-    pub fn of(order: &Order, state: &State) -> Self {
+    fn of(order: &Order, state: &State) -> Self {
         let (age, is_awaited) = match order {
             Order::Merge { pieces, .. } => state.age_of_merging(pieces[0].shadow.txn),
             Order::Sweep(_) => return Self::Unhurried,

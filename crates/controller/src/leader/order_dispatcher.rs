@@ -24,7 +24,7 @@ use anabranch_wire::routes::Routes;
 use tokio::sync::watch;
 
 use super::in_flight_calls::{InFlightCall, InFlightCalls, Sent};
-use super::linger::Departure;
+use super::linger::{Departure, Departures};
 use super::replicated_state::ReplicatedState;
 use super::route::{Route, insist};
 use super::stuck_orders::StuckOrders;
@@ -155,6 +155,7 @@ impl OrderDispatcher {
             });
         }
         let durable = self.horizons.partition_point(|horizon| horizon.lsn <= journal.durable());
+        let mut departures = Departures::new(journal.state());
         for Horizon { queues: ends, assign, .. } in self.horizons.drain(..durable).collect::<Vec<_>>() {
             for (container, last, logged) in ends {
                 let order_sender = self.order_senders.entry(container).or_default();
@@ -162,7 +163,7 @@ impl OrderDispatcher {
                 if before < last
                     && let Some(queue) = queues.get(container)
                 {
-                    order_sender.note_durable(queue.between(before, last), journal.state());
+                    order_sender.note_durable(queue.between(before, last), &mut departures);
                 }
                 (order_sender.durable, order_sender.logged) = (last, logged);
             }
@@ -366,12 +367,12 @@ impl OrderDispatcher {
 }
 
 impl OrderSender {
-    fn note_durable<'a>(&mut self, orders: impl Iterator<Item = &'a Order>, state: &State) {
+    fn note_durable<'a>(&mut self, orders: impl Iterator<Item = &'a Order>, departures: &mut Departures) {
         for order in orders {
             if self.departure == Some(Departure::Pipelined) {
                 return;
             }
-            self.departure = self.departure.into_iter().chain([Departure::of(order, state)]).min();
+            self.departure = self.departure.into_iter().chain([departures.of(order)]).min();
         }
     }
 

@@ -70,7 +70,9 @@ impl State {
     }
 
     pub(super) fn note_merged(&mut self, id: StreamId, pieces: &[Piece]) {
-        if has_pulls(pieces)
+        // The pieces have long left the processor's cache, so they are read only if need be.
+        if self.streams.get(id).is_ok_and(|it| it.pulling > 0)
+            && has_pulls(pieces)
             && let Some(stream) = self.streams.find_mut(id)
         {
             stream.pulling -= 1;
