@@ -87,6 +87,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [controller-bounds](controller-bounds.md): bounding the bytes and the time that one client can take of the controller.
 - [tls](tls.md): a storm of slow handshakes, and where the rest of the cost goes.
 - [draining](draining.md): restarting and replacing machines under load.
+- [odd-networks](odd-networks.md): silent addresses, load balancers, slow links, and paths that drop large datagrams.
 
 ## Speed
 
