@@ -20,6 +20,7 @@ Three hosts ran as real processes with TLS (the balancer's without), and `tc tbf
 | Packets over 1,280 bytes are dropped, and half of 1,500 writes are larger | 26 writes took over 90 ms | 4 |
 
 Reading the 4 MB back took 34 s as one event and 38 s as many. With 3% of packets lost, no transfer took over 38 s. The worst was the read of many events behind a queue of 2 s, at 50 s and 6.2 MB.
+A second run, of a release build on a busier machine, was worse: 46 s and 5.6 MB for the read of many events, 1.0 s for the write with IPv6 dropped, and 0.16 s behind the balancer.
 A stage that writes as much as it reads committed 5,903 events in 90 s, for 11.0 MB received.
 
 ## A name's addresses
