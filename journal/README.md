@@ -114,6 +114,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [flat-profile](flat-profile.md): what stands between the score and its roofline, the log's extra bytes, and what binds at four times the load.
 - [guided-build](guided-build.md): profile-guided optimisation, and why the profile is checked in.
 - [quick-build](quick-build.md): where the time of a build and of the tests goes, and what shortened it.
+- [speed-of-0.4.0](speed-of-0.4.0.md): every run of the fault workloads, and of the pipelines in turn with 0.3.0, the baseline and Kafka.
 - [speed-against-the-release](speed-against-the-release.md): three workloads timed in turn with release 0.1.0, with every run and what got worse.
 - [release-measurements](release-measurements.md): every run of the last measurements, the stalls of a lost zone, and a review of Kafka's settings.
 - [one-sync-a-beat](one-sync-a-beat.md): a log server's fixed costs, why it has no io_uring, and etcd on one thread.

@@ -27,10 +27,11 @@ The guided build also has one codegen unit for each crate, whose part was not se
 
 A stale profile costs only speed. LLVM ignores the counts of a function whose name or shape has changed, and compiles it as usual. Two things would have changed every name at once:
 
-- Cargo mixes a crate's features and dependencies into its symbols. `scripts/pgo/rustc-wrapper` replaces that with the crate's name and version.
+- Cargo mixes a crate's features and dependencies into its symbols. `scripts/pgo/rustc-wrapper` replaces that with the crate's name, and a dependency's version.
+  It first kept the workspace's version too. So the profile, which was trained on 0.2.0, named none of the functions of 0.3.0's own crates, and nothing said so.
 - Symbols also depend on the compiler's release. So the profile is named for one, and any other gets an ordinary build.
 
-The profile that is checked in was trained on `ten-hosts.toml`, `instant.toml` and `balances.toml` at a quarter of their loads, and on plain writes. It covers the client library and the benchmark too. `pipeline.toml` is left out, for measuring.
+The profile that is checked in was trained on `ten-hosts.toml`, `instant.toml` and `balances.toml` at a quarter of their loads, on `fenwick-dense.toml` at an eighth, and on plain writes. Train on an idle machine: on a starved one the crowd never got started. It covers the client library and the benchmark too. `pipeline.toml` is left out, for measuring.
 **The gain with this profile has not been measured,** on servers or on clients.
 
 The training has no HTTP, S3 or command-line traffic. So nothing is optimised for size merely because it seldom ran. The runs above were made before those two flags were added.

@@ -328,3 +328,16 @@ fio wrote 646 (560 to 726), so the log reaches 119% of it, where the target is 7
 
 The target is that the two histories differ by 20% at most. The peak is 22% higher, and was 17% higher in [an earlier run](real-faults.md).
 The memory after a takeover shows that history itself takes hardly any. The rest is probably buffers, whose peak rises with the length of a run.
+
+## Rows that the last runs of 0.4.0 replaced
+
+The setups are those of [the manual](../docs/reference/performance.md#method).
+
+| what | result | how | runs, setup | build |
+| --- | --- | --- | --- | --- |
+| a host is frozen | stall 0.43 and 0.55 s. Ack p99 **98** ms | `paused-owner` | 1, 32 disturbed cores | 76f32927 |
+| hosts freeze and crash | stall 0.09 to 0.52 s. Ack p99 14 ms | `fast-failover` | 1, A, a plain build | 82142a3e |
+| a zone crashes, and later freezes | stall 0.31 and 0.90 s. Ack p99 **66** ms and commit p99 **110** ms, as [the disk slowed](zone-at-the-peak.md) | `zone-loss` | the same | 82142a3e |
+| the same at 60,000 events a second | stall 0.68 to 0.80 s. Ack p99 16 to 17 ms, commit p99 27 to 34 ms | `zone-at-peak` | 3, B | 82142a3e |
+| a host crashes during a commit and a scale | stall 0.23 s | `commit-crash-scale` | 1, A | f66b026a |
+| long-term storage is slow | stall 0.04 s | `slow-storage` | 1, A | f66b026a |

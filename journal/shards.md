@@ -53,3 +53,28 @@ At 100,000 a third of the host's samples were the kernel clearing and filling ob
 ## What was kept
 
 The bulk turns were to go too. But a light host, or one with a single core, has urgent and bulk work on one thread, and nothing else would keep a backlog from its writers. Each thread now has its own turns.
+
+## Too many threads for short commits
+
+The first timing of `instant.toml` in turn with release 0.3.0 [had lost a fifth of the score](speed-of-0.4.0.md#plain-builds-before-the-fix), all of it in the hosts. The suspects were the second container, eight sockets to read in each beat, and further threads.
+A profile on a busy machine showed no difference, since a starved host never took a third thread. So each suspect got a switch, for single runs of 14 s with 48 segments on a quiet 32-core machine. Other tenants disturbed the first eight.
+
+| | threads in use | score | ack p99, ms |
+| --- | --- | --- | --- |
+| 0.3.0, disturbed | 2 | 3,828 | 14.1 |
+| as it was, disturbed | 4 | 2,916 | 10.8 |
+| one container, disturbed | 3 | 3,227 | 7.1 |
+| one socket and one shard of connections, disturbed | 4 | 3,230 | 12.8 |
+| only one bulk thread, disturbed | 3 | 3,340 | 10.2 |
+| only one urgent thread, disturbed | 3 | 3,220 | 9.3 |
+| one of each, disturbed | 2 | 3,694 | 9.6 |
+| that with one container, disturbed | 2 | 3,632 | 6.4 |
+| one of each, with one socket | 2 | 3,796 | 5.1 |
+| that with one container | 2 | 3,835 | 5.1 |
+| **threads filled to 0.9 and 0.85,** all else as it was | 2 | 3,716 | 4.8 |
+| 0.3.0 | 2 | 3,808 | 4.5 |
+
+It was the threads. A host that feeds a quick stage takes no naps, so each thread woke about 1,700 times a second, and the work that this added then justified the thread. The limits of 0.55 and 0.7 were chosen for the long bursts of a 10 ms beat.
+A host without naps now fills a thread to 0.9. The load is scaled before it is averaged, so a stage that gets an event now and then does not make threads come and go.
+
+**Still worse:** in each second with a snapshot, the ack p99 is 9 to 17 ms, where 0.3.0 had 6 to 11. It was 6 to 10 with one container, probably since two containers each keep a mark for most writers, and write their snapshots on one thread.

@@ -1,0 +1,38 @@
+# The speed of 0.4.0
+
+These are all the runs behind [the manual's figures](../docs/reference/performance.md). Each was made on a quiet virtual machine with 32 AMD EPYC cores, with TLS and etcd, on a new seed, and after the machine's memory had been touched.
+Every run verified every event, and none broke a promise. Latencies are in milliseconds, and missed limits are bold. `scripts/bench-summary` prints these figures from a report.
+
+## Plain builds, before the fix
+
+Release 0.3.0 (542beb5d) and 1e2d5d67 took turns, with their files on the disk.
+
+| workload | build | score | servers' CPU, s | clients' CPU, s | ack p99 | commit p99 | end to end p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `instant` | 0.3.0 | 3,642; 3,754; 3,829 | 220; 213; 209 | 178; 170; 169 | 4.6; 4.8; 4.7 | **13.3; 12.6; 12.8** | **59; 55; 54** |
+| | 1e2d5d67 | 2,867; 2,936; 3,053 | 279; 273; 262 | 164; 161; 157 | **9.4; 6.1; 5.8** | **16.8; 12.9; 12.3** | **64; 58; 56** |
+| `ten-hosts` | 0.3.0 | 8,644; 9,155; 9,232 | 187; 177; 176 | 154; 143; 143 | 13.6; 13.4; 13.5 | 19; 18; 19 | 29,400 |
+| | 1e2d5d67 | 8,126; 9,354; 9,133 | 199; 173; 177 | 142; 126; 127 | **68**; 13.5; 13.5 | 61; 19; 19 | 29,500 |
+
+`instant` had lost 22% of its score, because [hosts took too many threads](shards.md#too-many-threads-for-short-commits). With that fixed (d06d0c5d), three runs on another such machine scored 3,517, 3,543 and 3,607, with ack p99s of **8.0**, 4.8 and **5.03**. Other tenants disturbed the first.
+The one miss of `ten-hosts` was not traced. Its late writes fell in seconds 17 to 22 and 42, and commits were as late then, as in [the disk's slow spells](zone-at-the-peak.md).
+On both workloads etcd takes 3 to 6 s more CPU than it did, which is 2 to 3% of the score. That was not traced either.
+
+## Faults
+
+All passed. They had plain builds, and their files in memory. The first run of the first three had 1e2d5d67 and the whole machine. The others had d06d0c5d and 16 cores, beside another of these workloads on the other 16.
+In the first round of the two zone workloads on 16 cores, the virtual cores waited 399 s for real ones. `zone-at-peak` then passed by only 0.2 ms.
+
+| workload | seeds | stall, s | a commit's stall, s | ack p99 | ack p99.9 | commit p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `zone-at-peak` | 1505; 862; 3881; 16805 | 0.67; 0.86; 0.68; 0.76 | 0.48; 0.86; 0.51; 0.63 | 15.1; 24.8; 15.8; 15.5 | 50; 98; 55; 32 | 26; 53; 31; 27 |
+| `zone-loss` | 13589; 5755; 21976; 15069 | 0.61; 0.81; 0.70; 0.67 | 0.55; 0.59; 0.59; 0.42 | 13.4; 20.6; 13.8; 13.7 | 85; 78; 46; 39 | 21; 41; 26; 24 |
+| `fast-failover` | 14619; 22002; 11227; 5047 | 0.48; 0.50; 0.58; 0.53 | 0.21; 0.29; 0.26; 0.24 | 12.4; 13.1; 12.7; 12.8 | 14; 17; 15; 15 | 17; 18; 17; 18 |
+| `commit-crash-scale` | 14853; 22045; 27606 | 0.22; 0.19; 0.20 | 0.20; 0.17; 0.12 | 13.6; 13.0; 12.9 | 24; 24; 21 | 47; 45; 44 |
+| `paused-owner` | 10727; 21104; 31798 | 1.13; 1.14; 1.13 | 0.04; 0.07; 0.01 | 13.9; 13.8; 13.3 | 22; 20; 18 | 15; 8; 7 |
+| `slow-storage` | 12700; 6473; 26567 | 0.05; 0.06; 0.06 | 0.03; 0.03; 0.05 | 13.3; 13.3; 13.1 | 22; 24; 16 | 29; 27; 32 |
+
+- A zone's loss meets the aim of 1 s. A host's misses the aim of 0.5 s, by up to 0.08 s.
+- The stall of `paused-owner` is that of clients which the workload cuts off for 1 s. After each freeze, that second's p99 was 0.37 to 0.41 s.
+- `slow-storage` does not count its outage. During that, writes waited about 29 s, and one commit 35 s.
+- None was repeated on the disk, [which cannot sustain](zone-at-the-peak.md) `zone-at-peak`. Nor was that run with the remaining zones three quarters busy, or with a zone that is cut off.
