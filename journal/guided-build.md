@@ -31,7 +31,9 @@ A stale profile costs only speed. LLVM ignores the counts of a function whose na
   It first kept the workspace's version too. So the profile, which was trained on 0.2.0, named none of the functions of 0.3.0's own crates, and nothing said so.
 - Symbols also depend on the compiler's release. So the profile is named for one, and any other gets an ordinary build.
 
-The profile that is checked in was trained on `ten-hosts.toml`, `instant.toml` and `balances.toml` at a quarter of their loads, on `fenwick-dense.toml` at an eighth, and on plain writes. Train on an idle machine: on a starved one the crowd never got started. It covers the client library and the benchmark too. `pipeline.toml` is left out, for measuring.
+The profile that is checked in was trained on `ten-hosts.toml`, `instant.toml` and `balances.toml` at a quarter of their loads, and on plain writes, at 132e393f. The first has a crowd of 5,000 terminals. It covers the client library and the benchmark too. `pipeline.toml` is left out, for measuring.
+`fenwick-dense.toml` at an eighth was tried too, on a busy machine, and left out. The counting filled its clients' threads, and it collapsed: 677,000 events were unacknowledged, and stayed so for the 30 s until it was stopped.
+A third of the clients' time was then the kernel's search for a free port, since all 12,000 dialled from one address.
 **The gain with this profile has not been measured,** on servers or on clients.
 
 The training has no HTTP, S3 or command-line traffic. So nothing is optimised for size merely because it seldom ran. The runs above were made before those two flags were added.
