@@ -102,7 +102,7 @@ audit: build-audit tools
 	@testing/kafka/run --quick --collect-only >/dev/null
 	target/release/anabranch-audit run --python $(VENV)/python --clusters 3 $(AUDIT); storms=$$?; \
 		target/release/anabranch-audit run --light --clusters 4 $(AUDIT) || storms=1; \
-		target/release/anabranch-audit run --light --kafka-python $(KAFKA_VENV)/python --threads 8 --clusters 2 $(AUDIT) || storms=1; \
+		target/release/anabranch-audit run --light --kafka-python $(KAFKA_VENV)/python --threads 8 --reboots --clusters 2 $(AUDIT) || storms=1; \
 		target/release/anabranch-audit lost-site --runs 3 || storms=1; \
 		target/release/anabranch-audit scenarios --python $(VENV)/python --clusters 3 $(SCENARIOS) && exit $$storms
 

@@ -18,6 +18,9 @@ pub struct Extras {
     /// Gives each host two containers and so many threads. By default, it has one or two of each
     #[arg(long)]
     threads: Option<usize>,
+    /// Makes each kill of a log server a reboot of its machine, after which it cannot tell that its disk is current
+    #[arg(long)]
+    reboots: bool,
 }
 
 impl Extras {
@@ -25,12 +28,19 @@ impl Extras {
     pub fn flags(&self) -> Vec<String> {
         let python = self.python.iter().map(|it| format!("--python={}", it.display()));
         let kafka = self.kafka_python.iter().map(|it| format!("--kafka-python={}", it.display()));
-        python.chain(kafka).chain(self.threads.map(|it| format!("--threads={it}"))).collect()
+        let threads = self.threads.map(|it| format!("--threads={it}"));
+        python.chain(kafka).chain(threads).chain(self.reboots.then(|| "--reboots".into())).collect()
     }
 
     pub fn adapt(&self, shape: Shape) -> Shape {
         let (containers, threads) = self.threads.map_or((shape.containers, shape.threads), |it| (2, it));
-        Shape { containers, threads, serves_kafka: self.kafka_python.is_some(), ..shape }
+        Shape {
+            containers,
+            threads,
+            serves_kafka: self.kafka_python.is_some(),
+            reboots: self.reboots,
+            ..shape
+        }
     }
 
     pub fn access(&self, cluster: &Cluster) -> Result<Access> {

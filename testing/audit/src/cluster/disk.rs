@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -49,6 +50,17 @@ impl Disk {
 
     pub fn wipe(&self) -> Result<()> {
         remove(&self.data())
+    }
+
+    /// Removes what its dead server had noted in shared memory, which is the file there that ends with its folder's path.
+    pub fn lose_shared_memory(&self) -> Result<()> {
+        let data = self.data();
+        let is_its =
+            |note: &PathBuf| fs::read(note).is_ok_and(|it| it.ends_with(data.as_os_str().as_bytes()));
+        let places = files(Path::new("/dev/shm"))
+            .into_iter()
+            .filter(|it| it.to_string_lossy().contains("/anabranch-"));
+        Ok(places.flat_map(|it| files(&it)).filter(is_its).try_for_each(fs::remove_file)?)
     }
 
     /// Its server must be frozen or dead.

@@ -40,6 +40,7 @@ impl Cluster {
             logged_before: 0,
             disk,
             clock,
+            reboots: self.shape.reboots || self.shape.setup.has_volumes(),
             moved_from: None,
             may_stop: false,
             occurrences: Default::default(),

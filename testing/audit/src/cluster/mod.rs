@@ -51,6 +51,8 @@ pub struct Shape {
     pub threads: usize,
     /// Only where nodes have a network of their own.
     pub serves_kafka: bool,
+    /// A log server that is killed loses its shared memory too, as it does in any power cut.
+    pub reboots: bool,
     pub setup: Setup,
 }
 
@@ -115,7 +117,18 @@ impl Shape {
         let setup = if rng.get_seed() % 7 < 4 { Setup::Zones } else { Setup::Usual };
         let (log_servers, copies) = [(3, 3), (3, 3), (4, 3), (5, 5)][rng.usize(..4)];
         let (hosts, threads, serves_kafka) = (rng.usize(3..=4), containers, false);
-        Self { hosts, log_servers, copies, marks_for_s, is_secure, containers, threads, serves_kafka, setup }
+        Self {
+            hosts,
+            log_servers,
+            copies,
+            marks_for_s,
+            is_secure,
+            containers,
+            threads,
+            serves_kafka,
+            reboots: false,
+            setup,
+        }
     }
 
     fn scheme(self) -> &'static str {

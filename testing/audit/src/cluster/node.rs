@@ -49,6 +49,8 @@ pub struct Node {
     pub logged_before: usize,
     pub disk: Option<Disk>,
     pub clock: Option<Clock>,
+    /// Its machine goes down whenever it is killed.
+    pub reboots: bool,
     /// Where it ran before its disk was moved.
     pub moved_from: Option<Ipv4Addr>,
     /// Its disk has been full since it started, which is a fair reason to stop.
@@ -64,7 +66,8 @@ impl Node {
 
     pub fn kill(&mut self) -> Result<()> {
         self.state = State::Dead;
-        self.process.kill()
+        self.process.kill()?;
+        self.disk.iter().filter(|_| self.reboots).try_for_each(Disk::lose_shared_memory)
     }
 
     pub fn stop(&mut self) -> Result<()> {
@@ -158,6 +161,7 @@ mod tests {
             logged_before: 0,
             disk: None,
             clock: None,
+            reboots: false,
             moved_from: None,
             may_stop: false,
             occurrences: BTreeMap::new(),

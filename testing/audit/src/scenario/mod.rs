@@ -163,7 +163,18 @@ impl Scenario {
         };
         let copies = if self == FiveCopies { 5 } else { 3 };
         let (marks_for_s, containers, threads, serves_kafka) = (3600, 1, 1, false);
-        Shape { hosts, log_servers, copies, marks_for_s, is_secure, containers, threads, serves_kafka, setup }
+        Shape {
+            hosts,
+            log_servers,
+            copies,
+            marks_for_s,
+            is_secure,
+            containers,
+            threads,
+            serves_kafka,
+            reboots: false,
+            setup,
+        }
     }
 
     fn mix(self) -> Mix {
