@@ -4,10 +4,10 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anabranch_processes::{Process, wait_for};
+use anabranch_processes::{Plan, Process, wait_for};
 use anyhow::{Result, ensure};
 
-use super::{BUDGET_BYTES, Cluster, Network, Role, copy};
+use super::{BUDGET_BYTES, Cluster, Network, Role, copy, succeed};
 
 /// Its processes are killed when this is dropped. They are welcome to stop by themselves.
 pub struct Guest {
@@ -77,6 +77,19 @@ impl Cluster {
         let output = command.arg("--to").arg(&to).arg("--scratch").arg(scratch).output()?;
         ensure!(output.status.success(), "no offline backup: {}", String::from_utf8_lossy(&output.stderr));
         Ok(to)
+    }
+
+    /// Restores a backup on new nodes, and gives the events of one stream, a line each.
+    pub fn read_restored(&self, backup: &Path, stream: &str) -> Result<String> {
+        let plan = Plan::new(&self.binary, self.aside("restored"));
+        let restored = Plan { secure: self.certs.is_some(), skips_init: true, ..plan }.start()?;
+        succeed(restored.launcher.restore_command(&backup.display().to_string()).arg("--wait=5m"))?;
+        let mut read = Command::new(&self.binary);
+        read.args(["read", stream, "--wait=2m", "--connect", &restored.hosts()]);
+        let certs = restored.certs.iter().map(|it| format!("--certs={}", it.display()));
+        let output = read.args(certs).output()?;
+        ensure!(output.status.success(), "no read: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8(output.stdout)?)
     }
 
     /// Starts a backup beside the original, with a host and a controller of other names.

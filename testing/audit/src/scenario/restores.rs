@@ -1,6 +1,6 @@
 //! A registry that is restored from a backup, after the logs have been taken over or moved to other servers.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anabranch_processes::wait_for;
 use anyhow::Result;
@@ -148,25 +148,15 @@ pub fn accepted(rig: &mut Rig) -> Result<()> {
     new.try_to_read(rig);
     rig.kill(&[&servers[..], &owners].concat())?;
     let saved = rig.storm.cluster.back_up_offline()?;
-    for tag in ["before", "since 39"] {
-        let what = format!("the number of events of {tag}");
-        rig.recorder().compare(
-            Rule::SalvageKeepsTheBackup,
-            &what,
-            EVENTS,
-            occurrences(&saved, tag.as_bytes())?,
-        );
+    let events = rig.storm.cluster.read_restored(&saved, &old.name)?;
+    for tag in (0..40).map(|number| format!("since {number}")).chain(["before".into()]) {
+        let (what, found) =
+            (format!("the number of events of {tag}"), events.lines().filter(|it| *it == tag));
+        rig.recorder().compare(Rule::SalvageKeepsTheBackup, &what, EVENTS, found.count() as u64);
     }
 
     put_the_newest_back(rig, covers)?;
     old.must_read(rig)
-}
-
-fn occurrences(path: &Path, text: &[u8]) -> Result<u64> {
-    match path.is_dir() {
-        true => std::fs::read_dir(path)?.map(|entry| occurrences(&entry?.path(), text)).sum(),
-        false => Ok(std::fs::read(path)?.windows(text.len()).filter(|it| *it == text).count() as u64),
-    }
 }
 
 /// The runbook's way to move etcd, three times, with clients waiting.
