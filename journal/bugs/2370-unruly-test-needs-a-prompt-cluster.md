@@ -15,3 +15,4 @@ The test's payer and sink make calls on other threads, and its blocking stage di
 ## Fix
 
 The exception ends that life of the stage, and the next one goes on.
+With the controllers stopped for 0.8 s in every 1.1 s, the old test failed in this way in 3 of 20 runs, and the new one in none. One run of the new one failed when no controller led for longer than a call's deadline of 15 s.

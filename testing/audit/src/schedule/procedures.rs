@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Draw;
 use crate::chore::Step::{self, *};
-use crate::cluster::Role;
+use crate::cluster::{Role, Setup, Shape};
 
 impl Draw {
     pub(super) fn take_out_host(&mut self, removes: bool) -> Vec<Step> {
@@ -17,11 +17,20 @@ impl Draw {
     pub(super) fn take_out_log_server(&mut self, removes: bool, frail: usize) -> Vec<Step> {
         let (server, crash) = (self.some(Role::LogServer, 1)[0], self.crash_owners());
         if self.shape.log_servers > self.shape.copies && server != frail {
-            self.take_out(server, removes, [vec![Wipe(frail), Start(frail)], crash, vec![Wait]].concat())
+            // While a zone's only server is drained, logs have two copies, and `node wait` rightly waits for it.
+            let lacks_zone = !removes && self.is_alone_in_its_zone(server);
+            let wait = if lacks_zone { Pause(Duration::from_secs(5)) } else { Wait };
+            self.take_out(server, removes, [vec![Wipe(frail), Start(frail)], crash, vec![wait]].concat())
         } else {
             let pause = Pause(Duration::from_millis(self.rng.u64(..4000)));
             self.take_out(frail, removes, [crash, vec![pause]].concat())
         }
+    }
+
+    fn is_alone_in_its_zone(&self, server: usize) -> bool {
+        let zone = self.shape.places()[server].1 % Shape::ZONES;
+        let in_zone = self.nodes(|role, index| role == Role::LogServer && index % Shape::ZONES == zone);
+        self.shape.setup == Setup::Zones && in_zone == [server]
     }
 
     /// Drains a host and gives it its containers back, and strikes one end of each move while it is under way.
