@@ -2,13 +2,13 @@
 //!
 //! No fault reaches the auditor's own links. Each answer is `Ok`, or says what is lacking.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{ContainerId, LedgerNumber, LogId, Lsn, NodeName};
-use anabranch_registry::records::{JournalMark, Ledger, LogRecord, Member};
+use anabranch_registry::records::{JournalMark, Ledger, LogRecord, LogServerRecord, Member};
 use anabranch_registry::{Backend, Registry};
 use anabranch_wire::calls::log_server::{EntryInfo, GetReplicaStatus, Parts, Read, ReplicaStatus};
 use anabranch_wire::rpc::{Peer, PeerSettings, Peers};
@@ -41,7 +41,7 @@ impl Auditor {
     pub async fn all_copies(&self) -> Verdict {
         let copies = self.cluster.shape.copies.min(self.cluster.surviving_log_servers().count());
         let shape = &self.cluster.shape;
-        let most_in_a_zone = if shape.zones < 3 { shape.copies } else { shape.copies / 2 };
+        let most_in_a_zone = if self.zones_known().await? < 3 { shape.copies } else { shape.copies / 2 };
         let within_limits = |servers: Vec<NodeName>| {
             let mut by_zone = BTreeMap::<_, usize>::new();
             servers.iter().for_each(|it| *by_zone.entry(shape.zone_of(it.as_str())).or_default() += 1);
@@ -124,6 +124,15 @@ impl Auditor {
             }
             self.cluster.world.sleep(RETRY_AFTER).await;
         }
+    }
+
+    /// The cluster cannot know of a zone whose only server was lost for good before it had registered.
+    async fn zones_known(&self) -> Verdict<usize> {
+        let registry = Registry::new(&self.cluster.world.env(), self.backend.clone());
+        let registered = registry.list::<LogServerRecord>().await.map_err(|error| error.to_string())?.entries;
+        let surviving = self.cluster.surviving_log_servers().map(|it| it.name());
+        let names = registered.into_iter().map(|(_, it)| it.value.name).chain(surviving);
+        Ok(BTreeSet::from_iter(names.map(|it| self.cluster.shape.zone_of(it.as_str()))).len())
     }
 
     async fn logs(&self) -> Verdict<Vec<(LogId, LogRecord)>> {
