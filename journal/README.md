@@ -203,5 +203,6 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [stuck-stages](stuck-stages.md): finding a hung worker without breaking a slow one, and skipping exactly one event.
 - [loading-state](loading-state.md): starting a stage from a table or another group, and restoring state that does not fit in memory.
 - [busy-leader](busy-leader.md): why standbys deposed a leader that was only busy, and what it sent to 150 hosts.
+- [leaders-thread](leaders-thread.md): a profile of the leader at 150 hosts, a second thread for its connections, and failovers that spare its machine.
 - [zone-at-the-peak](zone-at-the-peak.md): tracing late writes after a lost zone to a disk that slows in spells, and a trial of bypassing the log for short transactions.
 - [small-traps](small-traps.md): times in the wrong unit, rights to one stream, importing CSV, finding a hot key, and five rules of outside systems.
