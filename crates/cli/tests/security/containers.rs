@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_client::{Error, Event, Right, ScalePlan, Secret, Segment, Sequence, Stream, Timestamp};
+use anabranch_client::{Error, NewEvent, Right, ScalePlan, Secret, Segment, Sequence, Stream, Timestamp};
 use anabranch_model::{Address, CallerId, ClientId, Resource, Usage, WriterId, WriterName};
 use anabranch_platform::Backoff;
 use anabranch_processes::{Plan, Role};
@@ -65,7 +65,8 @@ impl Scene<'_> {
         stamp: Timestamp,
         caller: CallerId,
     ) -> Result<Written> {
-        let event = Event::encode(&mut Default::default(), b"", b"", stamp)?.encoded().clone();
+        let event = NewEvent { key: b"", payload: Some(b""), headers: &[], time: stamp };
+        let event = event.encode_copy(&mut Default::default())?.encoded().clone();
         let (Segment { id: segment, container, .. }, none, one) = (self.segment, Sequence(0), Sequence(1));
         let append = |writer: u64| {
             let source = Source::Writer(Sequenced {

@@ -2,7 +2,7 @@
 
 use anabranch_client::Client;
 use anabranch_client::Stream;
-use anabranch_model::{Event, KeyHash, Segment, Sequence, Timestamp, WriterId};
+use anabranch_model::{KeyHash, NewEvent, Segment, Sequence, Timestamp, WriterId};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_wire::calls::events::{Append, Sequenced, Source, Write};
 use anabranch_wire::rpc::{Peer, PeerSettings};
@@ -115,7 +115,8 @@ fn a_stamp_from_the_end_of_time_does_not_stop_the_writers_of_an_insecure_cluster
         let address = rig.deployment.host_addresses().swap_remove(0);
         let host = Peer::new(&env, address, PeerSettings { cluster: None, rpc_timeout: AGES });
         for (writer, stamp) in (0..).zip([u64::MAX, u64::MAX - 1000, u64::MAX / 2, u64::MAX].map(Timestamp)) {
-            let event = Event::encode(&mut BytesMut::new(), b"", b"", stamp).unwrap().encoded().clone();
+            let event = NewEvent { key: b"", payload: Some(b""), headers: &[], time: stamp };
+            let event = event.encode_copy(&mut BytesMut::new()).unwrap().encoded().clone();
             let source = Source::Writer(Sequenced {
                 writer: WriterId::Anonymous([writer; 16]),
                 opening: None,
