@@ -155,7 +155,8 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [other-workloads](other-workloads.md): what the keys and faults that the published workloads leave unused turned up.
 - [audit](audit.md): an independent check, written from the public documents.
 - [independent-check](independent-check.md): its first runs for release 0.2.0, which were short of CPU.
-- [final-check](final-check.md): its last runs for release 0.2.0, each promise's outcome, and the promises that became weaker.
+- [check-of-0.2.0](check-of-0.2.0.md): its last runs for release 0.2.0.
+- [final-check](final-check.md): its runs for release 0.4.0, what each failure was, each promise's outcome, and the promises that became weaker.
 - [promises-checked](promises-checked.md): the same for release 0.1.0.
 - [audit-runs](audit-runs.md): its earlier runs, and those which show that its rules can fail.
 - [bugs](bugs.md): each bug that a test found up to 52adcb5, and why earlier tests had not.

@@ -262,7 +262,7 @@ Kafka's brokers did not fsync, its time leaves out the rebalance, and its change
 
 Independent reviews of an early version found 70 bugs, of which twelve lost data. [journal/bugs/](bugs) has a file for each, and for those found since. The fixes [cost some speed and availability](cost-of-the-fixes.md).
 
-[An independent check](../testing/audit), which `make audit` runs, holds real processes to [a list of all the promises](../docs/reference/promises.md). [On release 0.2.0](final-check.md) it made 3,413 faults in 190 runs, under a small load, and found no lost event or wrong answer.
+[An independent check](../testing/audit), which `make audit` runs, holds real processes to [a list of all the promises](../docs/reference/promises.md). [On release 0.2.0](check-of-0.2.0.md) it made 3,413 faults in 190 runs, under a small load, and found no lost event or wrong answer.
 Two early runs failed: one by a stall that has been fixed, and one because writes waited up to 620 ms in a rolling upgrade, where the aim is 250 ms. The last 103 runs all passed, with 2,270 faults, of which 510 came after the servers' last fix.
 Of 28,960 [fresh seeds](fresh-seeds.md) of the simulator on that release's code, eight failed, by false alarms, held objects or stalls. None lost an event.
 [On release 0.1.0](promises-checked.md) the independent check made 2,835 faults, and two of its 236 runs failed, by a needless move and a stall. Of 113,025 [fresh seeds](fresh-seeds.md) of the simulator, seven failed, by stalls or a slow check.

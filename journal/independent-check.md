@@ -1,7 +1,7 @@
 # The check of release 0.2.0
 
 This is the first of two independent checks of [the promises](../docs/reference/promises.md) with [the audit](../testing/audit/README.md). The checker wrote none of the servers or clients, apart from the fix of bug 300.
-[The check of release 0.1.0](promises-checked.md) came before it, and [the final check](final-check.md) after it.
+[The check of release 0.1.0](promises-checked.md) came before it, and [the final check](check-of-0.2.0.md) after it.
 
 **It judged 26 runs, with 550 faults and 33,213,384 events. No event was lost, repeated or reordered, and no answer was wrong.**
 Of the faults, 347 were on secure clusters and 114 were overloads. The aim of 2,000 faults was missed by far.

@@ -5,7 +5,7 @@
 If one container must pull from another, and their hosts have no way to each other, the leader moves both to one host. It did not do so while either host was overloaded.
 But a host that no probe reaches is late. If it also has a container or a load that it has not proven, it counts as overloaded, and it proves nothing while it is late. So the broken link itself forbade the move that would have ended the stall.
 
-[An independent check](../final-check.md) met it in the audit's scenario `last-hosts-apart`. Reads, cuts, scales and some commits stood still for the whole two minutes, while pulls were retried 3,331 times.
+[An independent check](../check-of-0.2.0.md) met it in the audit's scenario `last-hosts-apart`. Reads, cuts, scales and some commits stood still for the whole two minutes, while pulls were retried 3,331 times.
 
 | option | outcome |
 | --- | --- |

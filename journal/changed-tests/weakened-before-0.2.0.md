@@ -41,4 +41,4 @@ One that fails needs a fix, or else a mark and a place among the open bugs. Rows
 | `whole-reserve-for-administrators` makes three edits | **weaker**. The first alone survived | A mutant with only the edit in `replicated_state.rs`, and a test that catches it |
 | No storm need catch three mutants | **weaker** for the storms. Two survived short runs, and one was not tried | `check = "pipeline"` for `marks-not-restored-at-takeover` and `bypass-before-its-object`, and `check = "redelivery"` for `waiting-request-forgotten`, as mutants beside today's |
 | The mutants were run by a script that was not kept | **weaker** as evidence, since it cannot be repeated | A whole run of `make mutants` |
-| [The final audit](../final-check.md) had `--slowdown` of up to 36, and seldom required progress (fe3cbb9e) | The audit's defaults are as strict. That run is **weaker** as evidence, as it says | Storms on the final code with `--slowdown 1 --progress-every 1`, and seed 9430 with the flags at which it stalled |
+| [The final audit](../check-of-0.2.0.md) had `--slowdown` of up to 36, and seldom required progress (fe3cbb9e) | The audit's defaults are as strict. That run is **weaker** as evidence, as it says | Storms on the final code with `--slowdown 1 --progress-every 1`, and seed 9430 with the flags at which it stalled |
