@@ -36,7 +36,7 @@ That thread serves about 10,000 small requests a second, and also counts, caches
 The cause of the latency is that the two share a queue. A commit makes every partition's task ready with up to 1 MB. The runtime looks at its sockets only after 61 tasks, and a small batch passes through about seven tasks on its way.
 The bulk also shares one connection to the host with the small appends. These are the next steps, in order:
 
-1. Have large steps [take turns](#taking-turns).
+1. Have large steps [take turns](#taking-turns), which has since been done.
 2. Put partitions and data connections on [shards](shards.md), each with its own connection to the host. The coordinators must stay on one thread, since they rely on nothing coming between two steps without an `await`.
 3. A fetched byte is copied three times in the listener: into the cache, into one buffer for its partition, and into the reply. One would do.
 
@@ -44,7 +44,7 @@ Reading sockets once a beat, as hosts do for native writers, was not built. It w
 
 ## Taking turns
 
-[The listener](../crates/kafka/src/bulk.rs) lets one count, fetch or Produce request of 128 KiB or more go on at a time, and yields to all small work first. It also cuts a partition's window from 1 MiB to 256 KiB. The two were not measured apart.
+[A patch](../crates/kafka/src/bulk.rs), which is now in the listener, lets one count, fetch or Produce request of 128 KiB or more go on at a time, and yields to all small work first. It also cuts a partition's window from 1 MiB to 256 KiB. The two were not measured apart.
 These ran in this order at load factor 1, on a quiet 32-core machine with files in memory, where a sync costs nothing. Every event was verified.
 
 | store | score | ack p50, p99, ms | commit p99, ms | read p99, ms |
@@ -55,7 +55,25 @@ These ran in this order at load factor 1, on a quiet 32-core machine with files 
 | with the patch | 9,067 | 16, 34 | 93 | 49 |
 
 The p99 is still a fifth above Kafka's. The medians differ by as much, which is half the beat of 10 ms. A terminal has one request in flight, so it cannot send while that waits for the beat, and the listener calls a request urgent only when five are unanswered.
-A beat of 5 ms for containers with chained appends is the next thing to try. The score has room to pay for it.
+So a container now writes on the half beat for chained appends outside transactions. The score has room to pay for it.
+
+### On a machine that is short of CPU
+
+The patch held no turn while it waited for anything, so it could not deadlock. But it starved readers. Small requests never let up on a saturated thread, and a fetch waited behind every partition's step.
+A fetch then filled its 8 MiB from the cache, and [left no room for a partition that had fallen out of it](bugs/2463-fetch-starves-a-partition.md). Now a step waits at most 30 ms for its turn, and a scan keeps its share. These two and the half beat were not measured apart.
+
+These ran in this order on 20 cores of a machine with a load average of 110 to 230, so only their large differences mean anything. Every event was verified.
+
+| build | score | ack p50, p99, ms | commit p99, ms | read p99, ms |
+| --- | --- | --- | --- | --- |
+| the patch | 9,882 | 605, 1,963 | 4,746 | **15,862** |
+| the patch, with `--gather 5ms` | 9,813 | 456, 1,089 | 4,654 | **14,655** |
+| 1e2d5d67, without it | 10,639 | 302, 710 | 3,577 | 703 |
+| 7a29d2e1, half an hour later | 10,225 | 200, 605 | 1,785 | 623 |
+| 1e2d5d67 | 11,460 | 202, 567 | 2,375 | 561 |
+| the patch | 10,985 | 228, 644 | 2,432 | **10,556** |
+
+Two other rules were considered, and not built. One turns the line off while the thread has had no rest, but a thread that naps seldom counts as resting. The other gives fetches a line of their own, which leaves each partition's small window as the limit.
 
 ## Kafka's tools
 
@@ -71,7 +89,8 @@ A beat of 5 ms for containers with chained appends is the next thing to try. The
 | Kafka | 19, 386 | 145, 460 | a quiet one with files in memory, and 600,000 records |
 | the listener, with the patch | 59, 313 | 188, 416 | the same, next |
 
-Producers are faster than with Kafka, and consumers 10 to 19% slower. Kafka sends files without copying them. No run had both a quiet machine and a disk: the one attempt was lost to a time limit.
+Producers are faster than with Kafka, and consumers 10 to 19% slower. Kafka sends files without copying them. In a profile of a consumer of one partition, the listener's thread took about 0.95 ms for each megabyte, and the gap to Kafka is 0.4 to 0.6 ms. Copying within the process was 30% of that thread's time, so sending the stored bytes without any copy would close only about half of the gap. The rest needs the next fetch to be read and checked ahead. Neither was built.
+No run had both a quiet machine and a disk: the one attempt was lost to a time limit.
 
 ## Native clients
 
