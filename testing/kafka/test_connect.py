@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import shutil
 import signal
 import socket
@@ -10,6 +11,7 @@ import tempfile
 import time
 import urllib.request
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -20,11 +22,15 @@ from conftest import Cluster, java, wait_until
 from test_clients import read_all
 
 JARS = "connect-jars"
+# Below the ports that the kernel gives to outgoing connections, which could take one while a JVM starts.
+PORTS = iter(random.sample(range(26000, 27000), 1000))
 
 
 def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+    for port in PORTS:
+        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return port
+    raise OSError("no port is free")
 
 
 def write_settings(path: Path, settings: dict[str, Any]) -> str:
