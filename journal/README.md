@@ -194,7 +194,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [kafka-transactions](kafka-transactions.md): both of Kafka's protocols on shadows, and what keeps Streams' state true through a rebalance.
 - [kafka-offsets](kafka-offsets.md): why each commit of offsets asks the controller, for a topic that is made again and for a backup.
 - [kafka-speed](kafka-speed.md): the listener's first figures beside Kafka, and why its one thread makes writes wait.
-- [testing-kafka](testing-kafka.md): an independent test of groups, transactions and compacted topics, through faults and restores.
+- [testing-kafka](testing-kafka.md): independent tests of groups, transactions, offsets, rights and compacted topics, and the runs of the outside suites.
 - [subsets](subsets.md): each stage's output on its own share of a large cluster's hosts, and what the leader still pays.
 - [late-writes](late-writes.md): one review for all of a client's late datagrams, shared name lookups, and what a terminal's write costs.
 - [stand-ins](stand-ins.md): failover that is decided in advance, and told to clients in a few bytes.

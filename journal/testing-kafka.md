@@ -21,6 +21,35 @@ Bugs 2080, 2081 and 2084 are fixed. On their author's build of the fixes, `late_
 `late_commit.py` held in four thaws. During its fifth freeze a consumer found no coordinator until the run's time was up, and the cluster's folder turned out to have been deleted.
 Another run used a folder of the same name at about that time, which probably explains it. That was not confirmed, so run it again. The storm was not repeated on the fixes.
 
+## Offsets, tokens and quotas
+
+Another model, which had not written the listener either, then tested these on release programs of 1e2d5d67. It fixed what it found, and ran the same scripts on 7a29d2e1, so those fixes have had no independent reader.
+The scripts are [kafka-offsets.patch](unfinished/README.md), and the machine was overloaded throughout.
+
+| promise | what was tried | before | after |
+| --- | --- | --- | --- |
+| Q1, Q6, Q7, Q9, Q15 | `offsets_storm.py`: 18 workers commit plainly and in both protocols, abort, stall, and send late copies. Each reads its offsets back after every step. Hosts, controllers and log servers are killed and frozen, and the coordinators' log is scaled. Five backups are restored and judged. | held: 27 faults, 851 late copies | held: 39 faults, 2,396 late copies |
+| A late request undoes nothing. | `late_calls.py`: six kinds of request, in the socket at a thaw or delivered once the shard is home | **[bug 2460](bugs/2460-late-kafka-requests.md)** in all four turns of the second kind. Twelve earlier thaws, and four with a request ahead of the late one, held. | held in 8 turns |
+| A restore keeps offsets with their topics, and no open or aborted transaction's. | `restored_ids.py` | held | held |
+| A restore suspends tokens, and keeps owners. | `restored_tokens.py` | held | not run |
+| A token has only its rights, and none once expired. | `narrow.py`: ten tokens of two clients, with twelve calls each | **[bug 2461](bugs/2461-narrow-token-ends-a-kafka-transaction.md)** | held |
+| Quotas | `narrow.py`: topics, timeouts, and 300 new groups and ids at once | **[bug 2462](bugs/2462-kafka-quotas.md)** | held |
+| librdkafka goes on through faults. | `bug2180.py`, three times | **[bug 2180](bugs/2180-librdkafka-aborts-after-a-hosts-restart.md)** | held |
+
+Groups and transactional ids still belong to a client, and not to a token. So one that may read any stream can delete its client's groups, and one that may write to any can end its client's transactions.
+
+## The outside suites
+
+These ran with release programs, at a load average of 100 to 400.
+
+| build | tests | result |
+| --- | --- | --- |
+| 7a29d2e1 | all of `make test-kafka`, in 33 minutes | **28 of 30 passed.** The migration failed before it began, since the real Kafka and MirrorMaker [found their ports taken](changed-tests/kafka-ports.md). The cooperative consumers [ran out of their 300 s](bugs/2043-cooperative-consumers-do-not-finish.md#tests). |
+| a55e8217 | with the new ports: the migration, Debezium, MirrorMaker, and confluent-kafka's copier | passed |
+| a55e8217 | the cooperative consumers, twice, with librdkafka's log | passed in 67 and 275 s |
+| 1e2d5d67 | the same, at the same time | passed in 81 s, and **ran out of time** |
+| a55e8217 | the three fuzz targets on new random seeds: 600 each for requests and groups, and 300,000 for batches | passed. `make fuzz`, which is guided by coverage, was not built. |
+
 ## Not tried
 
-Cut links, failed log servers, heavy load, a promotion, OAUTHBEARER, quotas, static members, and the protocol of KIP-890 through a restore or compaction.
+Cut links, heavy load, a promotion, OAUTHBEARER, and the protocol of KIP-890 through compaction.

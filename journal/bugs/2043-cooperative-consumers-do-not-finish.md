@@ -27,3 +27,4 @@ A LeaveGroup overtakes a JoinGroup or SyncGroup that is waiting on its connectio
 `a_dead_member_is_dropped_and_a_live_one_kept_although_the_coordinator_moves_oftener_than_their_sessions`, `a_new_coordinator_waits_neither_for_a_member_that_was_dropped_nor_for_one_that_was_only_joining` and `a_member_can_leave_on_the_connection_where_it_waits_to_join`
 
 The unchanged test on real processes then passed twice, in 97 and 278 s. Its limit is 300 s, and each member that fails to leave still costs a session of 45 s, so it may fail by chance.
+It has since run out of time in [two runs of five](../testing-kafka.md#the-outside-suites). In the pause that was traced, two members had failed to leave, and librdkafka does not try again. Nothing was repeated or lost.

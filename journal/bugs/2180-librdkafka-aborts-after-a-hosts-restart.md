@@ -19,7 +19,7 @@ Only replies about named topics list it. Administrators' clients ask for none, a
 
 ## Test
 
-`a_dead_broker_leads_nothing_but_stays_listed_beside_topics_for_a_minute`, and the test above.
+`a_dead_broker_leads_nothing_but_stays_listed_beside_topics_for_a_minute`, and the test above. In three more runs of 150 s, no call took over 5.9 s. Those had a release build, and the earlier ones a debug build.
 
 ## What is left
 

@@ -7,6 +7,7 @@ These patches have not passed `make test`, and no test reads them. Take one up w
 | `reproductions.patch` | Scripts that test keepers on real processes, their tester's verdicts, and ports of older reproductions | Apply it outside the tree. The ports of `copies/1` and `suspected/38` [have been checked](../testing-losses.md#two-ports) |
 | `testing-losses.patch` | Scripts that test keepers, locks, scrubbing, rights and compressed objects on real processes, reproduce bugs 2240 and 2241, and port older reproductions | Apply it outside the tree. Run each as root in a network and a `/dev/shm` of its own. [Their runs](../testing-losses.md) are recorded |
 | `leader-load.patch` | Gives the leader the load of `fenwick-double.toml` on one machine, with forged receipts, and times its threads | For [measuring](../leaders-thread.md#the-method) only, since hosts skip their merges and write the voucher key to `$LEAKED_KEY`. It was made on 1e2d5d67, and its join needs the newer field `is_sink` |
+| `kafka-offsets.patch` | Scripts that test Kafka's offsets, late requests, tokens and quotas on real processes | Apply it outside the tree, and give `PROGRAM` a build of `anabranch`. They need confluent-kafka. [The journal](../testing-kafka.md#offsets-tokens-and-quotas) has their results |
 | `repair-pace.patch` | A repair of a ledger sends smaller batches, with pauses, when they are late | Its test passes without it too, so [no gain is shown](../one-rule-for-waiting.md). It was never run on real processes |
 | `host-faults.patch` | A script that breaks hosts and file stores in the middle of puts, and zones with their stand-ins, and checks the clients' records | Apply it outside the tree. It needs root. [Its runs](../testing-hosts.md) held, but for one that gave no verdict |
 | `bare-network.patch` | A program that sends the evening's traffic between machines, with no store | Apply it outside the tree, and build it with `rustc -O`. [Its runs](../the-evening-again.md) are recorded |
