@@ -308,8 +308,14 @@ async fn restart_hosts(site: &Deployment) {
         host.crash();
         host.start();
     }
-    site.finish("a claim", DeletionClaim::make(&site.registry(), false)).await;
-    site.world().sleep(Duration::from_secs(3) + 2 * site.tuning.host.collect_interval).await;
+    // A claim names the log servers' boots, and one may yet restart itself because of the storm.
+    let starts = || Some(site.cluster.log_servers.iter().map(|it| it.starts()).sum::<u64>());
+    let mut claimed_at = None;
+    while claimed_at != starts() {
+        claimed_at = starts();
+        site.finish("a claim", DeletionClaim::make(&site.registry(), false)).await;
+        site.world().sleep(Duration::from_secs(3) + 2 * site.tuning.host.collect_interval).await;
+    }
 }
 
 /// What only older backups needed must go too, if the vault has been promoted.
