@@ -162,6 +162,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [bugs](bugs.md): each bug that a test found up to 52adcb5, and why earlier tests had not.
 - [new-user](new-user.md): a model's first reading, and installs, backups and the upgrade, tried as a new user would.
 - [second-reading](second-reading.md): an independent reading of the README and the architecture by a model, and what it changed.
+- [newcomer](newcomer.md): a model's first reading of 0.4.0, with the tutorial and a migration from Kafka.
 - [bugs/](bugs): a file for each bug that independent reviews and checks have found since, fixed or open.
 - [review-clients](review-clients.md): what a second review of the clients ran, read and did not reach.
 - [review-connections](review-connections.md): the same for connections, TLS and tokens.
