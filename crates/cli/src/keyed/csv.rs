@@ -53,6 +53,11 @@ impl<'a> Rows<'a> {
         if self.row.is_empty() && line.chars().all(is_filler) {
             return Ok(None);
         }
+        // Several rows would pass for the header.
+        ensure!(
+            self.header.is_some() || !line.trim_end().contains('\r'),
+            "its lines end in CR alone; save it with LF or CRLF"
+        );
         let start = self.row.len();
         self.row.extend([line, "\n"]);
         ensure!(
@@ -116,6 +121,8 @@ impl Header {
             fields.len(),
             self.names.len()
         );
+        let has_every_name = self.names.iter().all(|name| trimmed().any(|field| field == name));
+        ensure!(!has_every_name, "it is a header with the columns in another order; write that file apart");
         let key = fields[self.key_at].trim();
         ensure!(!key.is_empty(), "its column {:?} is empty, so it has no key", self.names[self.key_at]);
         let columns =

@@ -155,6 +155,7 @@ fn a_bad_row_is_named_by_its_line_and_only_the_rows_before_it_are_stored() {
     let (write, start) = (format!("write s{CSV}"), "card,note\na,\"1\n2\"\n");
     let bad_rows: [(&[u8], _); _] = [
         (b"b,1,2\nc,3\n", "it has 3 fields, where the header has 2"),
+        (b"note,card\n1,b\n", "it is a header with the columns in another order"),
         (b" ,total\n", "its column \"card\" is empty"),
         (b"b,\"open\nc,3\n", "it has a quote that is never closed"),
         (b"b,\"5 inch\nc,\"3 inch\n", "it has text after a closing quote"),
@@ -176,8 +177,9 @@ fn a_bad_row_is_named_by_its_line_and_only_the_rows_before_it_are_stored() {
         &write,
         "line 1: it has no column \"card\", but [\"Payments in May\"]",
     );
+    shell.fails("card,note,sum\rb,\"two\nlines\",5\rc,x,6\r", &write, "its lines end in CR alone");
     shell.fails("card,note,note\n", &write, "two columns named \"note\"");
-    assert_eq!(shell.run("read s").lines().collect::<Vec<_>>(), [r#"{"card":"a","note":"1\n2"}"#; 6]);
+    assert_eq!(shell.run("read s").lines().collect::<Vec<_>>(), [r#"{"card":"a","note":"1\n2"}"#; 7]);
 
     let resume = format!("{write} --writer w --resume");
     shell.fails_with(&[4], format!("{start}bad\n"), &resume, "line 4");
