@@ -191,6 +191,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_named_writer_believes_that_its_event_was_stored_already_only_if_no_copy_can_have_stored_it() {
+        let mark = |stored| {
+            Outcome::Mark(Mark { sequence: Default::default(), sealed: false, stored, counter: None })
+        };
+        assert!(is_reliable(&mark(false), true, Duration::ZERO));
+        assert!(!is_reliable(&mark(false), true, REPEATS_IGNORED_FOR));
+        assert!(is_reliable(&mark(true), true, REPEATS_IGNORED_FOR));
+        assert!(is_reliable(&mark(false), false, REPEATS_IGNORED_FOR));
+    }
+
+    #[test]
     fn an_intact_datagram_of_another_version_is_rejected_as_that() {
         let mut bytes = Datagram::Probe(DatagramId(7)).encode(&[]).unwrap();
         let (checksum, rest) = bytes.split_at_mut(CHECKSUM_BYTES);

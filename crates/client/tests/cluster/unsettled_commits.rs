@@ -54,6 +54,34 @@ fn a_transaction_that_only_read_state_cannot_commit_after_a_later_change_of_it()
 }
 
 #[test]
+fn a_transaction_that_only_read_state_is_ended_before_state_changes_though_its_abort_has_failed() {
+    run(1, async |cluster| {
+        let (payments, limits) = (cluster.stream("in", 1).await, cluster.stream("limits", 1).await);
+        cluster.stream("out", 1).await;
+        let settings = Settings { write_deadline: Some(SECOND), ..Settings::default() };
+        let client = cluster.client_on(&cluster.world.node("ann").env(), settings).await;
+        let sources = [client.stream("in").await.unwrap(), client.stream("limits").await.unwrap()];
+        let mut worker = client.worker("counts", &sources.each_ref(), named("ann")).await.unwrap();
+        let output = client.stream("out").await.unwrap();
+        write(&payments, 0..1).await;
+        apply_limits(&mut worker, &output).await;
+        write(&limits, 0..1).await;
+
+        let txn = worker.transaction().unwrap().id();
+        let mut laggard = cluster.client("admin").await.join_transaction(txn).await.unwrap();
+        assert_eq!(cluster.world.env().timeout(SECOND / 2, worker.commit()).await, None);
+        client.disconnect_for(SECOND * 4);
+        worker.abort().await.unwrap_err();
+        // This repeats the abort, in vain.
+        _ = cluster.world.env().timeout(SECOND / 2, worker.step()).await;
+        cluster.world.sleep(SECOND * 4).await;
+
+        while worker.step().await.is_err() {}
+        assert!(matches!(laggard.commit().await, Err(Error::Aborted { .. })));
+    });
+}
+
+#[test]
 fn leaving_after_a_rejoin_succeeds_only_if_someone_has_committed_the_input_that_was_lost() {
     for is_committed in [false, true] {
         run(1, async |cluster| {

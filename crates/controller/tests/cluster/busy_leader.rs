@@ -106,7 +106,7 @@ fn slow_hosts_get_one_assignment_for_each_round_trip() {
         }
         world.sleep(SECOND).await;
         let each = (world.count("assignment_sent") - before) / hosts.len() as u64;
-        assert!((1..=8).contains(&each), "{each} in two seconds");
+        assert!((1..=5).contains(&each), "{each} in two seconds");
         cluster.until_containers_are_home().await;
     });
 }

@@ -52,6 +52,18 @@ mod tests {
     }
 
     #[test]
+    fn another_leader_with_the_epoch_of_a_lost_one_does_not_pass_for_it() {
+        let [lost, other] = [1, 2].map(|boot| LeaderId { epoch: OwnerEpoch(7), boot: BootId(boot) });
+        let mut host = LastLeader::default();
+        let named = [lost, other].map(|leader| {
+            let mut listed = RecentLeaders::default();
+            listed.push(leader);
+            host.compare_with(&listed)
+        });
+        assert_eq!(named, [None, Some(lost)]);
+    }
+
+    #[test]
     fn a_host_that_has_missed_many_leaders_and_heard_a_deposed_one_accuses_no_sound_log() {
         let mut host = LastLeader::default();
         assert_eq!(ask(&mut host, [1, 2]), None);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anabranch_model::Lsn;
 use anabranch_platform::{AlignedBuffer, Disk};
-use anabranch_wire::calls::log_server::{Entry, Stored};
+use anabranch_wire::calls::log_server::{Entry, GetReplicaStatus, Stored};
 
 use crate::rig::{FILE_BYTES, PEN, Pen, Rig, runs, with_server};
 
@@ -268,4 +268,16 @@ fn old_damage_costs_one_lineage_and_new_damage_another() {
             });
         }
     }
+}
+
+#[test]
+fn an_idle_disk_that_hangs_fails_its_check() {
+    with_server(1, async |rig| {
+        let check = GetReplicaStatus { checks_files: true, ..GetReplicaStatus::of(PEN.log) };
+        rig.peer.call(&check).await.unwrap();
+        rig.idle().await;
+        rig.disk.stall(true);
+        let error = rig.peer.call(&check).await.unwrap_err();
+        assert!(error.to_string().contains("the disk fails its check"), "{error}");
+    });
 }

@@ -70,6 +70,21 @@ fn a_tombstone_from_the_far_future_does_not_end_reads_from_a_time() {
 }
 
 #[test]
+fn a_tombstone_that_is_dated_ahead_stays_when_those_that_follow_it_go() {
+    World::run(2, async |world| {
+        let rig = start(&world, hasty(), SECOND).await;
+        for (keys, time) in [("abcd", u64::MAX - 1), ("efghijklmnop", 20)] {
+            for key in keys.chars() {
+                write(&rig, &key.to_string(), None, time).await;
+            }
+        }
+        await_keys(&rig, "abcd").await;
+        world.sleep(10 * SECOND).await;
+        assert_eq!(keys(&rig, Start::Head).await.unwrap(), "abcd");
+    });
+}
+
+#[test]
 fn a_stage_that_began_at_a_time_restarts_after_compaction_has_passed_that() {
     World::run(3, async |world| {
         let rig = start(&world, hasty(), SECOND).await;

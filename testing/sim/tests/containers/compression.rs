@@ -79,8 +79,9 @@ fn stored_bytes(rig: &Rig) -> usize {
 
 #[test]
 fn objects_of_every_mix_of_compressible_and_other_events_are_read_whole_and_pass_every_check() {
+    let mut misguesses = 0;
     for seed in 0..6 {
-        World::run(seed, async |world| {
+        misguesses += World::run(seed, async |world| {
             let mut rng = world.rng();
             let (rig, mut written) = (start(&world, 1 + seed as u32 % 3, 3 << 20).await, Vec::new());
             for _ in 0..6 {
@@ -107,8 +108,11 @@ fn objects_of_every_mix_of_compressible_and_other_events_are_read_whole_and_pass
             assert!(scrub.age.is_some() && scrub.damaged == 0, "{scrub:?}");
             let described = rig.stream.describe().await.unwrap().summary.stored_bytes;
             assert_eq!(described, Some(stored_bytes(&rig) as u64));
+            world.count("object_layout_misguessed")
         });
     }
+    // One that went unnoticed would pass for damage, and the read would succeed at its next try.
+    assert!(misguesses > 0);
 }
 
 #[test]

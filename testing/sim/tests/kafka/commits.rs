@@ -7,7 +7,7 @@ use anabranch_client::{ReadOptions, ScalePlan, Stream};
 use anabranch_kafka::COORDINATORS_STREAM;
 use anabranch_sim::kafka::{Member, answer, topic_name};
 use anabranch_sim::pipeline::Tuning;
-use anabranch_world::World;
+use anabranch_world::{Impairment, World};
 use bytes::Bytes;
 use futures::future::join_all;
 use kafka_protocol::ResponseError::*;
@@ -108,6 +108,24 @@ fn a_coordinator_that_has_been_replaced_unawares_gives_no_old_offset_and_stores_
             assert_eq!(member.committed(TOPIC, 0).await, Ok(2));
         });
     }
+}
+
+/// A fetch also looks its topics up, so one that hears nothing at all fails for that reason alone.
+#[test]
+fn a_coordinator_that_hears_late_of_its_successor_gives_no_old_offset() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 1).await;
+        let mut member = site.member();
+        let (twin, address) = site.add_twin("twin", &member.coordinator().await);
+        let mut stale = site.connect(&address).await;
+        let code = |it: OffsetCommitResponse| it.topics[0].partitions[0].error_code;
+        while code(stale.call(&member.commit_request(TOPIC, &[(0, 1)]), 8).await.unwrap()) != 0 {}
+        let late = Impairment { delay: SECOND / 3, ..Default::default() };
+        site.rig.deployment.hosts().iter().for_each(|host| world.impair(&host.node, &twin.node, late));
+        member.commit(TOPIC, &[(0, 2)]).await.unwrap();
+        let fetched = stale.call(&member.fetch_request(TOPIC, 0), 7).await.unwrap();
+        assert!(answer(fetched.error_code).is_err_and(|error| error.is_retriable()), "{fetched:?}");
+    });
 }
 
 #[test]

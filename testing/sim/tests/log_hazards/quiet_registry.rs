@@ -92,6 +92,22 @@ fn members_that_were_cut_off_are_no_witnesses_for_a_registry_that_was_set_back_w
     });
 }
 
+#[test]
+fn the_registrys_incarnation_lasts_while_marks_rise_and_ends_when_they_are_set_back() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let log = scene.own(&scene.client("owner").await, 1).await;
+        let registry = Location::Embedded(world.node("registry").address(7400)).connect(&world.env());
+        let (first, backup) = (registry.incarnations().await, scene.cluster.registry_store.copy());
+        append(&log, "since the backup").await;
+        world.sleep(3 * SECOND).await;
+        assert_eq!(registry.incarnations().await, first);
+        set_back_in_place(&scene, &backup).await;
+        let later = registry.incarnations().await;
+        assert!(!later.is_empty() && later != first, "{first:?} has become {later:?}");
+    });
+}
+
 /// The log's record is the same in the backup, and its servers cannot reach the registry to notice.
 #[test]
 fn an_owner_that_truncates_often_stops_at_its_first_truncation_on_a_registry_that_has_gone_back() {

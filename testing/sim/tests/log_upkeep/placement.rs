@@ -430,6 +430,25 @@ fn a_drain_waits_while_an_open_ledger_is_in_one_zone() {
     });
 }
 
+/// The ledger was opened while the cluster had one zone, and the owner reaches only one of the two new ones.
+#[test]
+fn a_log_on_three_servers_of_one_zone_leaves_them_for_two_in_different_zones() {
+    World::run(0, async |world| {
+        let site = Site::start(world, 9, 3).await;
+        site.edit_records(&[1, 2, 4, 5, 7, 8], |it| it.zone = "zone-0".parse().ok()).await;
+        let log = take_over(&site.owner, LOG, 1).await;
+        append(&log, 10).await;
+        let first = site.members().await;
+        let others = Vec::from_iter((0..9).filter(|it| !first.contains(it)));
+        site.cut_owner_from(&format!("log-{}", others[0]));
+        site.edit_records(&others[..1], |it| it.zone = "zone-2".parse().ok()).await;
+        assert_eq!(site.members().await, first);
+        site.edit_records(&others[1..2], |it| it.zone = "zone-1".parse().ok()).await;
+        let members = site.members().await;
+        assert!(members.len() == 2 && members.contains(&others[1]), "{members:?}");
+    });
+}
+
 /// Zones are far apart and briefly cut off, and servers are drained and then wiped. In the end a zone goes with its disks.
 async fn storm_among_zones(world: World, removes: bool) {
     let (mut rng, site) = (world.rng_for("zone storm"), Site::start(world, 9, 3).await);

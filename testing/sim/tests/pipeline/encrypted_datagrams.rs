@@ -335,7 +335,9 @@ fn a_ticket_writes_only_where_its_token_may_and_a_writer_without_the_right_is_al
         for _ in 0..2 * FIRST_EVENTS {
             let answer = stream.writer().write("key", "denied").await.unwrap().await;
             assert!(matches!(answer, Err(Error::Denied(_))), "{answer:?}");
+            scene.rig.world.sleep(SECOND).await;
         }
+        assert_eq!(scene.rig.world.count("datagram_denied"), 2, "it used datagrams with no sign of a right");
     });
 }
 

@@ -116,6 +116,27 @@ fn an_event_whose_mark_has_expired_is_not_stored_again_because_a_copy_is_found_s
     );
 }
 
+/// The sender's port picks the shard. An answer would call the event stale, though it is stored.
+#[test]
+fn a_copy_that_comes_to_another_shard_gets_no_answer() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        tuning.host.shards = 4;
+        let settings = Settings { patience: GREAT_PATIENCE, ..Settings::default() };
+        let terminal = Terminal::tuned(&world, tuning, settings).await;
+        let _ack = terminal.write_unheard().await;
+        let (env, copy) = (terminal.node.env(), world.take_copies().swap_remove(0));
+        let host = env.resolve(&terminal.rig.deployment.host_addresses()[0]).await.unwrap();
+        let sockets = [(); 4].map(|()| env.open_datagram_socket(DatagramRole::Calling(host)).unwrap());
+        sockets.iter().for_each(|socket| socket.send(host, &copy));
+        world.sleep(SECOND).await;
+        for socket in sockets {
+            socket.take_batch(&mut |answer, _| panic!("{:?}", Datagram::decode(answer)));
+        }
+        assert_eq!((world.count("datagram_repeated"), terminal.stored().await), (4, FIRST_EVENTS + 1));
+    });
+}
+
 #[test]
 fn an_event_that_has_been_read_is_not_called_refused_because_a_copy_is() {
     whenever_a_copy_comes(

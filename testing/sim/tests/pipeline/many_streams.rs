@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use anabranch_client::{ReadOptions, Retention, Stream, StreamSettings};
+use anabranch_client::{Client, ReadOptions, Retention, ScalePlan, Sequence, Stream, StreamSettings};
 use anabranch_model::Compaction;
-use anabranch_sim::pipeline::Tuning;
+use anabranch_sim::Credential;
+use anabranch_sim::pipeline::{TicketHolder, Tuning};
+use anabranch_wire::calls::events::MAX_CALL_ITEMS;
 use anabranch_world::World;
 use futures::future::try_join_all;
 
@@ -69,6 +71,27 @@ fn among_many_idle_streams_the_last_ones_size_is_soon_known_and_its_events_expir
         }
         world.sleep(60 * SECOND).await;
         assert_eq!((size().await, rig.deployment.objects().len()), (0, 0));
+        assert!(world.count("object_deleted") > 0);
+    });
+}
+
+#[test]
+fn a_named_writer_is_opened_though_a_container_has_had_more_segments_than_a_call_may_name() {
+    World::run(0, async |world| {
+        // Only a secure cluster has that limit.
+        world.set_tls(Credential::node());
+        let segments = MAX_CALL_ITEMS as u32 / 2 + 1;
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        tuning.host.containers = 1;
+        let rig = Rig::start(&world, tuning, segments).await;
+        let (seal, ranges) =
+            rig.stream.map().await.unwrap().segments.iter().map(|it| (it.id, it.range)).unzip();
+        rig.deployment.finish("a scale", rig.stream.scale(ScalePlan::Replace { seal, ranges })).await;
+        let env = TicketHolder::new(&rig.deployment, "ann", "pay").await.unwrap().env;
+        let client = Client::connect_with(&env, &rig.deployment.host_addresses(), Default::default()).await;
+        let stream = client.unwrap().stream("payments").await.unwrap();
+        let mut writer = stream.named_writer("till").await.unwrap();
+        writer.write(Sequence(1), "key", "value").await.unwrap().await.unwrap();
     });
 }
 

@@ -16,7 +16,10 @@ const EVENTS: u32 = 200;
 fn a_busy_client_gets_far_fewer_packets_than_it_sends_and_every_answer() {
     World::run(0, async |world| {
         world.set_tls(Credential::node());
-        let rig = Rig::start(&world, Tuning { hosts: 1, ..Tuning::default() }, 1).await;
+        let mut tuning = Tuning { hosts: 1, ..Tuning::default() };
+        // Clients of different shards never meet.
+        tuning.host.shards = 1;
+        let rig = Rig::start(&world, tuning, 1).await;
         let mut streams = Vec::new();
         for name in ["ann", "bob"] {
             let env = TicketHolder::new(&rig.deployment, name, "pay").await.unwrap().env;

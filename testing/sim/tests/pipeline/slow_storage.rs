@@ -244,6 +244,8 @@ fn a_new_owner_of_a_full_log_throttles_the_appends_that_waited_for_its_takeover(
             world.sleep(10 * SECOND).await;
         }
         assert_eq!(load.backlog_bytes().await, backlog_bytes);
+        // The log would refuse it too, but only once it had been taken.
+        assert_eq!(world.count("append_not_stored"), 0);
     });
 }
 

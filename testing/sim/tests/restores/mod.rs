@@ -551,7 +551,8 @@ fn a_catalog_that_needs_many_replies_is_backed_up_and_restored() {
         let old = Deployment::start(&world, tuning).await;
         let client = old.client().await;
         write(&client.create_stream("payments", 32, Default::default()).await.unwrap(), "old").await;
-        let (_site, client) = promote(&old, &back_up(&old, &client).await, 1).await;
+        let backup = old.finish("a backup", async { Ok(back_up(&old, &client).await) }).await;
+        let (_site, client) = promote(&old, &backup, 1).await;
         assert_eq!(
             keys_from(&client.stream("payments").await.unwrap(), Start::Head).await.unwrap(),
             [b"old"]

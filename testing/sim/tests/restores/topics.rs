@@ -120,7 +120,13 @@ fn a_transaction_that_began_before_a_restore_is_not_called_committed_unless_the_
 /// The cut's orders reach the coordinator's host late, and the topic's at once.
 #[test]
 fn a_backup_that_has_a_groups_commit_has_the_output_that_came_before_it() {
-    World::run(1, async |world| {
+    // Under some seeds the coordinator's client moves to the slow host, and then no commit can overtake the orders.
+    assert!((1..=8).map(back_up_among_commits).sum::<u64>() > 0);
+}
+
+/// Gives how many commits have waited for the backup's cut.
+fn back_up_among_commits(seed: u64) -> u64 {
+    World::run(seed, async |world| {
         let old = Deployment::start(&world, Tuning { hosts: 3, ..with_listeners() }).await;
         let client = old.client().await;
         client.create_topic(TOPIC, 1, None, Default::default()).await.unwrap();
@@ -165,12 +171,12 @@ fn a_backup_that_has_a_groups_commit_has_the_output_that_came_before_it() {
         let site = promoted(&old, &backup).await;
         let seeds = site.host_addresses().iter().map(kafka::address_beside).collect();
         let mut member = kafka::Member::new(&kafka::Cluster { env: world.env(), seeds }, &member.group);
-        assert!(world.count("kafka_commit_awaited_a_cut") > 0);
         let (committed, outputs) =
             (member.committed(TOPIC, 0).await.unwrap(), read_from(&site, 0).await.len());
         assert!(
             (1..=outputs as i64).contains(&committed),
             "{committed} is committed, with {outputs} outputs"
         );
-    });
+        world.count("kafka_commit_awaited_a_cut")
+    })
 }

@@ -259,6 +259,7 @@ fn an_originals_log_server_does_not_start_on_the_registry_of_a_running_copy() {
             let error =
                 anabranch_log_server::run(&env, disk, registry.connect(&env), listener, settings).await;
             assert!(error.to_string().contains("is running at copy-log-0"), "{error}");
+            assert!(error.to_string().contains("This registry may be a copy's"), "{error}");
             env.count("twin_found");
         });
         world.sleep(10 * SECOND).await;
