@@ -38,5 +38,5 @@ The first page now links all three.
 
 - `stream scale` gives a topic of 4 partitions 8 segments without a warning, though a partition lies in one segment. `stream list` does not show which streams are topics.
 - `group reset` asks whether to keep or clear state, but its error names neither flag.
-- `group --help` begins "Shows and deletes reader groups", though it also resets, evicts and skips. `top-keys` prints "1 events and 1 keys".
+- `group --help` left out resets, evictions and skips, and `top-keys` printed "1 events and 1 keys". Both are mended.
 - The README's Python fails on a second run, since its streams exist.

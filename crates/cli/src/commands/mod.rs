@@ -56,7 +56,7 @@ pub enum Command {
     Position(position::Settings),
     /// Begins, commits and aborts transactions
     Txn(txn::Settings),
-    /// Shows and deletes reader groups
+    /// Shows, resets and deletes reader groups, and frees stuck ones
     Group(group::Settings),
     /// Shows the cluster's nodes, and who owns each log
     Status(ClientArgs),

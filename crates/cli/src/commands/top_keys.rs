@@ -64,6 +64,6 @@ pub async fn show(stream: &Stream, count: usize, sample_bytes: u64, output: Outp
     let rows = table("KEY\tEVENTS\tSHARE\tPAYLOADS", rows);
     output.show(
         &json,
-        format!("{rows}\n\nThe sample has {events} events and {distinct} keys, from {from} to {to}."),
+        format!("{rows}\n\nThe sample is from {from} to {to}. Events: {events}. Keys: {distinct}."),
     )
 }
