@@ -41,5 +41,51 @@ Both ran once, one after the other, on the same machines: 80 of three cores and 
 | takeovers, of which the faults explain 12 | 66 | | 6 |
 | log bytes for each byte | 8.7 | | |
 
-**Both fall behind on this set,** and the release sooner and further, though more of its cores were stolen. It had carried the same load on another set. So a run on such machines says more about them than about the build, and only two builds on one set can be compared.
+**Both fall behind on this set,** and the release sooner and further, though more of its cores were stolen. It had carried the same load on another set. So only two builds on one set can be compared.
 The clients' machines were full: the generator was late with 63% of events. Fifteen hosts shed their segments for being slow, which left the others more. The logs took nearly twice their usual 4.7 bytes for each byte, probably since late stage output cannot wait for an object.
+
+## The same, with room on the clients' machines
+
+All 160 machines then had four cores, and the runs were in this order on one set. The last is a55e8217 with `--containers 1 --threads 1` on every host, as in 0.3.0.
+
+| | a55e8217 | release 0.3.0 | a55e8217, one container and thread |
+| --- | --- | --- | --- |
+| a bare round trip: median, p99 | 6, 158 ms | 5, 116 ms | |
+| cores stolen from a host's machine: median, p90 | 0.54, 1.49 | 0.54, 1.53 | |
+| writes waiting, at 130 s and at most | 424,000 and 468,000 | 26,000 and 123,000 | 640,000, and rising |
+| events through all stages by 130 s | 16.0 million | 21.6 million | 17.5 million |
+| verified | all, in 254 s | all, in 228 s | stopped, and not judged |
+| a write: median, p99 | 19 ms, **16 s** | 18 ms, **4.6 s** | |
+| a commit's p99 | **22 s** | **0.9 s** | |
+| the longest stall of a write, and of a commit | **111 s**, 72 s | **51 s**, 9 s | |
+| takeovers | 50, of two containers a host | 23 | |
+| log bytes for each byte | 8.5 | 6.9 | |
+| storage requests for each GB | 16,700 | 4,100 | |
+| score | 4,044 | 5,084 | |
+| packets sent each second by the median host's machine, and the busiest | 7,600 and 15,700 | 6,400 and 7,600 | |
+
+Both fail, but **here the release recovers, and a55e8217 does not.** That is [bug 2550](bugs/2550-slow-hosts-stay-behind.md). Containers and threads are not its cause.
+After the first pair of runs we had concluded that nothing had become worse. That was wrong: full client machines had hidden the difference.
+
+`fenwick-shapes.toml` and fewer hosts were not run, since the evening itself fails on 80.
+
+## Twice the peak, with a cheaper leader
+
+This is one run of a55e8217, by [the same method](where-the-time-goes.md#the-method). It verified all 38.8 million events in 166 s, and **collapsed as before.**
+
+| | 9f48b3b0 | a55e8217 |
+| --- | --- | --- |
+| a bare round trip before the fault: median, p99 | 9 to 11, 260 ms | 5, 144 ms |
+| cores stolen from a host's machine: median, p90 | 0.73, 1.92 | 0.45, 1.94 |
+| a write: median, p99, longest | 0.8, 46 and 99 s | 1.5, 48 and 85 s |
+| a commit's p99 | 28 s | 35 s |
+| the leader's thread before the fault: running, waiting for a core | 0.67, 0.25 | 0.53, 0.51 |
+| its second thread | | 0.38, 0.60 |
+| containers that the lost zone put on the controllers' machines | 5 | 1 |
+| changes of leader, where the fault needs one | 2 | 2 |
+| a client machine's busy cores, of four: before the fault, and after | | 2.1, 2.9 |
+
+The leader's machine had no core to spare: the tunnel took 0.7, and both threads waited as long as they ran or longer. So [the second thread](leaders-thread.md) gained nothing there, and the median commit took 2 s before any fault. A controller of such a cluster needs a machine of its own, or less work for each shadow.
+The new leader led 3.3 s after the freeze. The benchmark saw the zone's containers served 15 s after it.
+
+These runs took 488 core-hours.

@@ -100,4 +100,4 @@ Each column is one run, by the same method and on new machines, so a difference 
 
 One run of `fenwick-wide.toml` with 20 hosts of eight cores and 80 client machines of two **fell behind from about 250,000 events a second,** with one host crashed. It was stopped at about 130 s, with over 3.5 million writes waiting, and was not judged.
 A host's machine then moved about 100 MB and 23,000 packets a second each way, and had four cores idle. The host's busiest thread ran half the time. The tunnel, which is one thread, ran 0.6 of the time on the median machine and 0.89 on the worst, and dropped packets.
-So the network is the likely bound, but that has not been measured without the store, and the fewest hosts that pass are not known.
+So the network was the likely bound. [Later runs](the-evening-again.md) measured it without the store, and repeated the full size.
