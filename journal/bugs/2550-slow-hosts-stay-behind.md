@@ -17,7 +17,7 @@ The release worked off its backlog at the peak. This build's grew until the peak
 
 ## What to suspect
 
-1. [One rule for waiting](../one-rule-for-waiting.md) stopped workers from going round a host that is busy and not starved. Time that a hypervisor takes may not count as starvation. That would explain the commits, and the late moves.
+1. [One rule for waiting](../one-rule-for-waiting.md) stopped workers from going round a host that is busy and not starved. These hosts' threads ran 0.8 to 0.9 of the time, so they were not starved. That would explain the commits, and the late moves.
 2. [Late writes](../late-writes.md) are asked after and repeated. With 40,000 clients that can keep a host too busy to recover, and makes its load look like an overload.
 
 Reproduce it first in the simulator, with 80 hosts of which ten are slow without waiting for a core. Then try each rule without the other.
