@@ -163,6 +163,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [new-user](new-user.md): a model's first reading, and installs, backups and the upgrade, tried as a new user would.
 - [second-reading](second-reading.md): an independent reading of the README and the architecture by a model, and what it changed.
 - [newcomer](newcomer.md): a model's first reading of 0.4.0, with the tutorial and a migration from Kafka.
+- [testing-the-last-changes](testing-the-last-changes.md): an independent test of rights to one stream, CSV, throttled links and times in the wrong unit.
 - [bugs/](bugs): a file for each bug that independent reviews and checks have found since, fixed or open.
 - [review-clients](review-clients.md): what a second review of the clients ran, read and did not reach.
 - [review-connections](review-connections.md): the same for connections, TLS and tokens.
