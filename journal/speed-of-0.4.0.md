@@ -1,6 +1,6 @@
 # The speed of 0.4.0
 
-These are all the runs behind [the manual's figures](../docs/reference/performance.md). Each was made on a quiet virtual machine with 32 AMD EPYC cores, with TLS and etcd, on a new seed, and after the machine's memory had been touched.
+These are all the runs behind [the manual's figures](../docs/reference/performance.md). Unless it says otherwise, each was made on a quiet virtual machine with 32 AMD EPYC cores, with TLS and etcd, on a new seed, and after the machine's memory had been touched.
 Every run verified every event, and none broke a promise. Latencies are in milliseconds, and missed limits are bold. `scripts/bench-summary` prints these figures from a report.
 
 ## Plain builds, before the fix
@@ -35,4 +35,7 @@ In the first round of the two zone workloads on 16 cores, the virtual cores wait
 - A zone's loss meets the aim of 1 s. A host's misses the aim of 0.5 s, by up to 0.08 s.
 - The stall of `paused-owner` is that of clients which the workload cuts off for 1 s. After each freeze, that second's p99 was 0.37 to 0.41 s.
 - `slow-storage` does not count its outage. During that, writes waited about 29 s, and one commit 35 s.
-- None was repeated on the disk, [which cannot sustain](zone-at-the-peak.md) `zone-at-peak`. Nor was that run with the remaining zones three quarters busy, or with a zone that is cut off.
+- None was repeated on the disk, [which cannot sustain](zone-at-the-peak.md) `zone-at-peak`. Nor was that run with a zone that is cut off.
+
+**With its servers confined to six cores, `zone-at-peak` failed** in its one run (a55e8217, seed 21844). They used about four. The ack p99 was **171** ms, the commit p99 **475** ms and the stall **1.53** s. It kept up, and every event was verified.
+That run was not on a quiet machine: it had a higher priority than some 150 other runnable threads. So it does not show how much of the miss is the store's.
