@@ -5,6 +5,7 @@ These patches have not passed `make test`, and no test reads them. Take one up w
 | patch | what it does | state |
 | --- | --- | --- |
 | `reproductions.patch` | Scripts that test keepers on real processes, their tester's verdicts, and ports of older reproductions | Apply it outside the tree. The ports of `copies/1` and `suspected/38` [have been checked](../testing-losses.md#two-ports) |
+| `real-upgrade.patch` | Scripts that upgrade a real 0.3.0 under load and faults and check its clients' records, and ports of reproductions to compressed objects | Apply it outside the tree, and begin with its `rig.sh`. It needs root. [Its runs](../upgrading-the-real-release.md) are recorded |
 | `testing-losses.patch` | Scripts that test keepers, locks, scrubbing, rights and compressed objects on real processes, reproduce bugs 2240 and 2241, and port older reproductions | Apply it outside the tree. Run each as root in a network and a `/dev/shm` of its own. [Their runs](../testing-losses.md) are recorded |
 | `leader-load.patch` | Gives the leader the load of `fenwick-double.toml` on one machine, with forged receipts, and times its threads | For [measuring](../leaders-thread.md#the-method) only, since hosts skip their merges and write the voucher key to `$LEAKED_KEY`. It was made on 1e2d5d67, and its join needs the newer field `is_sink` |
 | `kafka-offsets.patch` | Scripts that test Kafka's offsets, late requests, tokens and quotas on real processes | Apply it outside the tree, and give `PROGRAM` a build of `anabranch`. They need confluent-kafka. [The journal](../testing-kafka.md#offsets-tokens-and-quotas) has their results |
