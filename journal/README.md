@@ -48,6 +48,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [compression](compression.md): objects in zstd blocks, and how a cold read still takes one round trip.
 - [many-streams](many-streams.md): what went through every stream, object or reader, and what still does.
 - [long-term-storage](long-term-storage.md): making a put durable, and cheap.
+- [accepting-losses](accepting-losses.md): how readers pass events that are gone for good, and never unawares.
 - [object-identity](object-identity.md): why a copy of a cluster cannot destroy the original's objects, even if nothing detects it.
 - [storage-requests](storage-requests.md): tiering, reading and deleting quickly when storage is far away, in few requests.
 - [stored-size](stored-size.md): how a stream's size in long-term storage is known without growing a snapshot.
@@ -95,6 +96,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [baseline](baseline.md): the first runs of the whole pipeline, before anything was tuned.
 - [past-performance](past-performance.md) and [past-scale](past-scale.md): earlier runs on one machine and on many, with their commits.
 - [figures-of-0.2.0](figures-of-0.2.0.md): that release's runs on one machine, against its targets.
+- [reports/](reports): the tables and charts of measured runs.
 - [floor](floor.md): the program with no logic that the score is measured against.
 - [kafka-comparison](kafka-comparison.md): running Kafka fairly, and the search for its settings.
 - [relay-or-direct](relay-or-direct.md): when a client goes through its home host, and when to the owner.
@@ -108,9 +110,8 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [host-threads](host-threads.md): how a host uses more cores without more wake-ups, and what that did to its memory.
 - [terminals-path](terminals-path.md): a beat that follows the stages, datagrams in batches, and why clients are still costly.
 - [lone-writes](lone-writes.md): a write without a task, following a scale in one round trip, a send grid that gained nothing, and HTTP pages made ahead.
-- [wake-ups](wake-ups.md): where the CPU went, and what was tried.
+- [wake-ups](wake-ups.md): where the CPU went, syncs without a thread hop, and why blocks are not sealed once.
 - [record-layer](record-layer.md): TLS records without copies, and why that is as safe.
-- [wake-ups](wake-ups.md): syncs without a thread hop, and why blocks are not sealed once.
 - [flat-profile](flat-profile.md): what stands between the score and its roofline, the log's extra bytes, and what binds at four times the load.
 - [guided-build](guided-build.md): profile-guided optimisation, and why the profile is checked in.
 - [quick-build](quick-build.md): where the time of a build and of the tests goes, and what shortened it.
