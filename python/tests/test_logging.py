@@ -13,8 +13,12 @@ def test_a_parent_and_its_forked_child_each_say_that_there_is_no_quorum_and_when
     own_cluster: Cluster,
 ) -> None:
     code = f"""
-        import anabranch, asyncio, os, sys
+        import anabranch, asyncio, os, sys, threading
         from anabranch import aio
+
+        # The client's own thread logs the end of a wait just after it has woken the program.
+        ended = threading.Event()
+        anabranch._log._logger.addFilter(lambda it: 'no longer' in it.getMessage() and ended.set() or True)
 
         def wait_for_the_outage():
             os.write(1, b'ready\\n')
@@ -29,11 +33,12 @@ def test_a_parent_and_its_forked_child_each_say_that_there_is_no_quorum_and_when
         client.create_stream('s')
         if os.fork() == 0:
             anabranch._log._logger.addFilter(lambda it: setattr(it, 'msg', 'child: %s') or True)
-            sys.exit(asyncio.run(write()))
+            asyncio.run(write())
+            sys.exit(not ended.wait(60))
         with client.writer('s') as writer:
             wait_for_the_outage()
             writer.write('key', 'parent')
-        assert os.wait()[1] == 0
+        assert ended.wait(60) and os.wait()[1] == 0
     """
     command, pipe = [sys.executable, "-Ic", textwrap.dedent(code)], subprocess.PIPE
     with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as process:

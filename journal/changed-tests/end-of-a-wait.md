@@ -1,0 +1,6 @@
+# The test of a fork's warnings waits for the last one
+
+In `test_a_parent_and_its_forked_child_each_say_that_there_is_no_quorum_and_when_it_is_back`, each process exited as soon as its write was stored, and so [raced with its own warning](../bugs/2551-last-warning-lost-at-exit.md).
+Each now waits for that record, and fails without it. The assertions are the same.
+
+It is **slightly weaker:** it no longer requires the warning of a program that exits at once.
