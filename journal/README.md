@@ -151,6 +151,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [fresh-seeds](fresh-seeds.md): the last runs of the simulator under new seeds, and every failure.
 - [mutants-run](mutants-run.md): every planted bug, run again after the fixes, and the seven that survived.
 - [mutants-second-run](mutants-second-run.md): all 573 planted bugs in one build, and the 17 that had to be mended.
+- [mutants-third-run](mutants-third-run.md): a runner that builds every planted bug at once, and those that got past the tests of 0.4.0.
 - [real-faults](real-faults.md): what real processes showed that the simulator cannot.
 - [partial-failure-tests](partial-failure-tests.md): requiring that a fault heals while it lasts, and dropping real packets between two nodes.
 - [power-loss](power-loss.md): cutting the power, with unsynced writes really dropped.

@@ -1,6 +1,6 @@
 # Tests that planted bugs got past
 
-Each was made stricter, and still asserts all that it did.
+Each was made stricter. [The run](../mutants-third-run.md) says which mutant showed the gap.
 
 | test | change |
 | --- | --- |
