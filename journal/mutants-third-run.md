@@ -85,12 +85,12 @@ A catch by a unit test, or by an assertion on the first of two safeguards, does 
 
 `outputs-on-all-hosts` ran into the time limit, at idle priority beside a full CI.
 
-These four were found after the code was frozen, and should be given the quick tests that catch them:
+These four now name the quick tests that caught them:
 
-| mutant | the check that it names | caught by |
+| mutant | the check that it named | caught by |
 | --- | --- | --- |
 | `append-of-any-generation`, `forget-any-generation`, `late-registration-taken` | Five of its six tests pass. The last takes over ten minutes, and was not run. | `-p anabranch-container-state --lib tests::named::` |
-| `orders-before-they-are-logged` | It passes, so `make mutants` fails on this one too. | `-p anabranch-controller --test controller decision_that_never_reached_the_log` |
+| `orders-before-they-are-logged` | It passed with the mutant. | `-p anabranch-controller --test controller decision_that_never_reached_the_log` |
 
 These nine take a build each, and were not run: `a-later-write-makes-good-a-failed-one`, `backup-drops-locks`, `format-changed-alone`,
 `marks-not-restored-at-takeover`, `poll-writes-to-log`, `replies-are-free`, `slow-etcd-sent-more`, `status-shows-stale-drain` and
