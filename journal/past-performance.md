@@ -335,6 +335,14 @@ The setups are those of [the manual](../docs/reference/performance.md#method).
 
 | what | result | how | runs, setup | build |
 | --- | --- | --- | --- | --- |
+| 40,000 events a second, commits every 10 s | score 21,320; 21,012; 20,899, which is 7% above release 0.3.0 in turn. Ack p99 14 to 15 ms, commit p99 10 to 12 ms | `pipeline` | 3, A, a plain build | 9f48b3b0 |
+| the same on ten hosts | score 7,915; 10,016; 10,936. Ack p99 **61**; **57**; 13 ms | `ten-hosts` | 3, A. Only the last was quiet | f66b026a |
+| 20,000 a second, commits every 10 ms | score 4,320; 4,109; 4,015. Ack p99 **33**; 4.9; 4.9 ms. End to end p99 **53** ms at the median, and **768** at worst | `instant` | the same | f66b026a |
+| 160,000 a second on three hosts | score 20,836. Ack p99 14 ms, commit p99 43 ms | `pipeline` at `--load-factor 4`, for 18 s with commits every 3 s | 1, B | 4f8842eb |
+| 12,000 terminals on three hosts | passes at half its load, with an ack p99 of 18 ms and 10 cores of servers. That is **45** ms at three quarters, and the clients fill the machine at the full load. On memory that the virtual machine has never touched, it is **1.1** s at half | `fenwick-dense` with `--load-factor` | 1 each, B | 4f8842eb |
+| Anabranch, with TLS and fsync | score 24,236. Ack p99 **119** ms | `pipeline` | 1, A, with a slow disk | 9bc8c6d6 |
+| Kafka with neither, set for latency and for score | score 3,523 and 6,383. Ack p99 **1,101** and **595** ms | [`--store kafka-no-fsync`](../testing/bench/README.md#kafka) | 1 each, in turn with that | 9bc8c6d6 |
+| Kafka's clients against the listeners | score 8,696. Ack p99 **139** ms. Against Kafka without fsync: 3,211, and 29 ms | `pipeline` for 20 s with commits every 2.5 s, [`--store anabranch-as-kafka`](kafka-speed.md) | 1 each, B | 6dc7f3f2 |
 | a host is frozen | stall 0.43 and 0.55 s. Ack p99 **98** ms | `paused-owner` | 1, 32 disturbed cores | 76f32927 |
 | hosts freeze and crash | stall 0.09 to 0.52 s. Ack p99 14 ms | `fast-failover` | 1, A, a plain build | 82142a3e |
 | a zone crashes, and later freezes | stall 0.31 and 0.90 s. Ack p99 **66** ms and commit p99 **110** ms, as [the disk slowed](zone-at-the-peak.md) | `zone-loss` | the same | 82142a3e |

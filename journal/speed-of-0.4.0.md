@@ -18,6 +18,45 @@ Release 0.3.0 (542beb5d) and 1e2d5d67 took turns, with their files on the disk.
 The one miss of `ten-hosts` was not traced. Its late writes fell in seconds 17 to 22 and 42, and commits were as late then, as in [the disk's slow spells](zone-at-the-peak.md).
 On both workloads etcd takes 3 to 6 s more CPU than it did, which is 2 to 3% of the score. That was not traced either.
 
+## Guided builds
+
+The builds took turns on one machine, with their files on the disk unless it says otherwise. 0.4.0 is def0e2ab, and 0.3.0 is 542beb5d. The baseline is 89b661b, which has neither a profile nor TLS. Kafka 4.4 had no fsync or TLS, and was set for latency.
+Time ran out in the third round, so some rows have fewer than three runs.
+
+| workload | build | score | servers' CPU, s | clients' CPU, s | ack p99 | commit p99 | passed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `pipeline` | 0.4.0 | 24,387; 23,499; 25,275 | 98; 102; 95 | 123; 127; 119 | 13.7; 14.3; 14.1 | 12; 7; 13 | all |
+| | 0.3.0 | 22,385; 21,588; 21,454 | 107; 111; 112 | 155; 159; 156 | **75; 79; 63** | 54; 70; 59 | none |
+| | the baseline | 14,954; 14,991; 14,280 | 161; 160; 168 | 169; 164; 175 | **98; 26; 97** | **624**; 206; **366** | none |
+| | Kafka | 3,759; 3,733; 3,688 | 639; 643; 650 | 834; 849; 786 | **249; 174; 255** | **1,091; 999; 572** | none |
+| | 0.4.0 with Kafka's clients, without TLS or etcd | 9,570 | 251 | 701 | **182** | **423** | no |
+| `ten-hosts` | 0.4.0 | 9,476; 9,687 | 171; 167 | 123; 120 | 13.5; 13.6 | 20; 20 | both |
+| | 0.3.0 | 9,626; 9,574; 10,012 | 168; 169; 162 | 150; 151; 143 | 13.4; 13.7; 13.6 | 19; 20; 19 | all |
+| `instant` | 0.4.0 | 3,948; 4,135 | 202; 193 | 140; 130 | **5.4; 5.9** | **12.3; 12.4** | neither |
+| | 0.3.0 | 3,746; 3,888 | 214; 206 | 181; 173 | **6.4; 5.4** | **16.9; 13.4** | neither |
+| `pipeline` at load factor 4, in memory | 0.4.0 | 20,779 | 462 | 361 | 13.1 | 12 | yes |
+| `fenwick-dense` at 0.5, in memory | 0.4.0 | 13,560 | 310 | 284 | 16.7 | 28 | yes |
+| the same at 0.75 | 0.4.0 | 15,478 | 407 | 380 | **29.2** | 48 | no |
+
+`instant` also missed its 50 ms end to end, with 56 and 55 ms against 0.3.0's 67 and 57. Its ack p99.9 is worse, at 18 ms against 11 to 12, [for the snapshots](shards.md#too-many-threads-for-short-commits).
+
+| target | result |
+| --- | --- |
+| `pipeline` scores 1.6 times as much as 0.3.0 | **1.13** times, by the medians. That is 1.63 times the baseline, and 6.5 times Kafka |
+| `ten-hosts` scores twice as much | **no gain** |
+| `instant` scores no less, and meets its limits | 6% more, but it **misses three limits,** as 0.3.0 does |
+| `pipeline` passes at load factor 4, with a score of 45,000 | it passed, with **20,779** |
+| `fenwick-dense` passes | only at **half** its load. The full load was not run again |
+| clients use 60% of 0.3.0's CPU | **79%** on `pipeline`, and **81%** on `ten-hosts` |
+
+### What bears on the comparison
+
+- **0.3.0's profile [named none of its own functions](guided-build.md),** and 0.4.0's is fresh. With plain builds the gain on `pipeline` [was 7%](speed-against-the-release.md#release-030-against-9f48b3b0), so about half of the 13% may be the profile's. It was trained on `ten-hosts` and `instant`, but not on `pipeline`.
+- **Each build ran its own benchmark.** 0.4.0's makes its first writers before time 0, which takes their start out of the first second's latencies, and it uses fewer threads. So part of the clients' gain is the benchmark's.
+  Its terminals wake in steps only above 128,000 events a second on this machine. That concerns the last three rows, and no comparison.
+- **The late writes of 0.3.0 and the baseline are no evidence for 0.4.0.** They came in the second half of each run, and look like [the disk's slow spells](zone-at-the-peak.md). 0.3.0 had passed two runs of three on another machine. They were not traced.
+- During each of Kafka's runs the virtual cores waited 66 to 90 s for real ones, during the run with its clients 18 s, and during 0.3.0's first of `instant` 10 s. No other run waited over 7 s.
+
 ## Faults
 
 All passed. They had plain builds, and their files in memory. The first run of the first three had 1e2d5d67 and the whole machine. The others had d06d0c5d and 16 cores, beside another of these workloads on the other 16.
