@@ -24,3 +24,6 @@ Only replies about named topics list it. Administrators' clients ask for none, a
 ## What is left
 
 A producer can still hang if the coordinator is away for over a minute, and the producer sends no offsets in that minute. So can one that asks a listener which started while the coordinator was away.
+
+[The final check](../final-check.md) met the second case with the fix in place, after every host had restarted at once. Its log shows librdkafka discarding brokers within a second of the restart, and then never returning from `send_offsets_to_transaction`, despite a timeout of 10 s.
+`anabranch-audit scenarios old-etcd-disks --slowdown 10 --kafka-python …` reproduces it in some runs. A new listener knows only the hosts that have answered it, so a cure must keep the listeners' addresses where it can find them, or hold back its first replies.
