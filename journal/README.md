@@ -142,6 +142,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [versioned-formats](versioned-formats.md): a design for rolling upgrades, with rollback.
 - [rolling-upgrades](rolling-upgrades.md): building that design, and upgrading between two real builds under load.
 - [upgrade-with-a-stop](upgrade-with-a-stop.md): why the servers stop once for 0.4.0, and how long clients wait.
+- [three-protocols](three-protocols.md): how 0.5.0 serves the clients of two earlier releases.
 - [upgrading-the-real-release](upgrading-the-real-release.md): that upgrade from the real 0.3.0 under faults, its documented programs, and the older reproductions.
 - [renewing-credentials](renewing-credentials.md): replacing tokens and certificates without a restart, and the access log.
 

@@ -18,7 +18,7 @@ import anabranch
 
 PROGRAM = TARGET / "debug/anabranch"
 YEAR_2100 = 4_102_444_800
-BACKUP_VERSION = 3
+BACKUP_VERSION = 4
 UNLOCKED = ("--names-never-reused", "--keep-tokens")
 
 

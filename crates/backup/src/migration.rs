@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use anabranch_model::Result;
-use anabranch_model::formats::BACKUP;
+use anabranch_model::formats::{BACKUP, OLDEST_LEVEL};
 use anabranch_platform::{Env, not_finalised};
 use anabranch_schema::{Changes, Migration, Versions};
 use anabranch_wire::calls::backup::{AccessRecords, WriterEvent, WriterFact};
@@ -17,14 +17,24 @@ use serde::de::DeserializeOwned;
 use crate::index::Index;
 
 /// A backup is never rewritten, so the rules for every release stay.
-static VERSIONS: Versions = Versions::new(BACKUP, &[&RELEASE_0_3, &RELEASE_0_2]);
+static VERSIONS: Versions = Versions::new(BACKUP, &[&RELEASE_0_4, &RELEASE_0_3, &RELEASE_0_2]);
 
 /// Release 0.2.0 follows its version with those of a container's log and of objects.
 const FIRST_HEADER: [u8; 3] = [1, 7, 5];
 
-/// From release 0.3.0 to today's types.
+/// From release 0.4.0 to today's types.
+static RELEASE_0_4: LazyLock<Migration> = LazyLock::new(|| {
+    Changes::since(include_str!("../../../formats/released/backup-3.schema"))
+        .reads::<Index>("Index")
+        .reads::<AccessRecords>("list((text, bytes))")
+        .reads::<Vec<WriterEvent>>("list(WriterEvent)")
+        .build_reversible(OLDEST_LEVEL)
+});
+
+/// From release 0.3.0 to 0.4.0.
 static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
     Changes::since(include_str!("../../../formats/released/backup-2.schema"))
+        .up_to(&RELEASE_0_4)
         .reads::<Index>("Index")
         .reads::<AccessRecords>("list((text, bytes))")
         .reads::<Vec<WriterEvent>>("list(WriterEvent)")

@@ -2,31 +2,33 @@
 
 use std::sync::LazyLock;
 
-use anabranch_model::formats::CONTAINER_LOG;
-use anabranch_model::{Offset, StreamId, WriterName, codec};
+use anabranch_model::formats::{CONTAINER_LOG, OLDEST_LEVEL};
+use anabranch_model::{Offset, codec};
 use anabranch_schema::Part::{Constant, Field, Variant};
 use anabranch_schema::{Changes, Migration, Versions, fields};
-use anabranch_wire::migration::EventSample;
-use serde::{Deserialize, Serialize};
 
 use super::time_index::{TimeIndex, UNKNOWN};
 use super::writers::Displacement;
 use super::{Record, State};
 use crate::backup::StreamCopy;
 
-pub static VERSIONS: Versions = Versions::new(CONTAINER_LOG, &[&RELEASE_0_3, &RELEASE_0_2, &RELEASE_0_1]);
+pub static VERSIONS: Versions =
+    Versions::new(CONTAINER_LOG, &[&RELEASE_0_4, &RELEASE_0_3, &RELEASE_0_2, &RELEASE_0_1]);
 
-/// A record of release 0.3.0. It is read as one that does nothing.
-#[derive(Serialize, Deserialize)]
-struct FirstEvent {
-    stream: StreamId,
-    name: WriterName,
-    sample: EventSample,
-}
+/// From release 0.4.0 to today's types.
+static RELEASE_0_4: LazyLock<Migration> = LazyLock::new(|| {
+    Changes::since(include_str!("../../../formats/released/container-log-9.schema"))
+        .reads::<Record>("Record")
+        .reads::<State>("State")
+        .reads::<StreamCopy>("StreamCopy")
+        .build_reversible(OLDEST_LEVEL)
+});
 
-/// From release 0.3.0 to today's types.
+/// From release 0.3.0 to 0.4.0.
 static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
+    let nothing = vec![Variant("Record", "Logged"), Constant(vec![0])];
     Changes::since(include_str!("../../../formats/released/container-log-8.schema"))
+        .up_to(&RELEASE_0_4)
         .reads::<Record>("Record")
         .reads::<State>("State")
         .reads::<StreamCopy>("StreamCopy")
@@ -34,7 +36,7 @@ static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
         .added("State", "shadow_chains")
         .added("NamedWriters", "locks")
         .dropped("NamedWriters", "first_events")
-        .converted("Record", "FirstEvent", |_: FirstEvent| Record::Logged(Vec::new()))
+        .spliced("Record", "FirstEvent", nothing)
         .build()
 });
 

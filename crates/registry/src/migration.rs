@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use anabranch_model::Result;
-use anabranch_model::formats::REGISTRY;
+use anabranch_model::formats::{OLDEST_LEVEL, REGISTRY};
 use anabranch_platform::{ClusterLevel, not_finalised};
 use anabranch_schema::{Changes, Migration, Versions};
 use serde::{Deserialize, Serialize};
@@ -15,16 +15,25 @@ use crate::Record;
 use crate::kinds::{KindVisitor, visit_kinds};
 
 /// A record may never be written again, so the rules for every release stay.
-static VERSIONS: Versions = Versions::new(REGISTRY, &[&RELEASE_0_3, &RELEASE_0_2, &RELEASE_0_1]);
+static VERSIONS: Versions =
+    Versions::new(REGISTRY, &[&RELEASE_0_4, &RELEASE_0_3, &RELEASE_0_2, &RELEASE_0_1]);
 
-/// From release 0.3.0 to today's types.
+/// From release 0.4.0 to today's types.
+static RELEASE_0_4: LazyLock<Migration> = LazyLock::new(|| {
+    reading_kinds(Changes::since(include_str!("../../../formats/released/registry-9.schema")))
+        .build_reversible(OLDEST_LEVEL)
+});
+
+/// From release 0.3.0 to 0.4.0.
 static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
-    reading_kinds(Changes::since(include_str!("../../../formats/released/registry-8.schema")))
-        .added("Restoration", "locks_names")
-        .added("Restoration", "suspends_tokens")
-        .added("TokenDescription", "suspended")
-        .added("LogRecord", "version")
-        .build()
+    reading_kinds(
+        Changes::since(include_str!("../../../formats/released/registry-8.schema")).up_to(&RELEASE_0_4),
+    )
+    .added("Restoration", "locks_names")
+    .added("Restoration", "suspends_tokens")
+    .added("TokenDescription", "suspended")
+    .added("LogRecord", "version")
+    .build()
 });
 
 /// From release 0.2.0 to 0.3.0.

@@ -1,4 +1,4 @@
-//! How messages differ from those of the last release. See `formats/README.md`.
+//! How messages differ from those of the last two releases. See `formats/README.md`.
 
 use std::sync::LazyLock;
 
@@ -12,12 +12,27 @@ use crate::calls::health::HealthCall;
 use crate::calls::log_server::LogServerCall;
 use crate::calls::orders::OrdersCall;
 use crate::calls::standby::StandbyCall;
+use crate::pressure::Beacon;
 use crate::protocol::Translator;
 use crate::rpc::{Method, Service};
 
-pub static RELEASED: Option<&LazyLock<Translator>> = Some(&TRANSLATOR);
+/// The newest first.
+pub static RELEASED: &[&LazyLock<Translator>] = &[&RELEASE_0_4, &RELEASE_0_3];
 
-static TRANSLATOR: LazyLock<Translator> = LazyLock::new(|| Translator::new(changes(), Level(2), is_retired));
+static RELEASE_0_4: LazyLock<Translator> = LazyLock::new(|| {
+    let changes = Changes::since(include_str!("../../../formats/released/protocol-21.schema"));
+    Translator::new(since_0_4(changes.reads::<Beacon>("Beacon")), Level(3), |_| false)
+});
+
+static RELEASE_0_3: LazyLock<Translator> = LazyLock::new(|| {
+    let changes = Changes::since(include_str!("../../../formats/released/protocol-20.schema"));
+    Translator::new(from_0_3_to_0_4(changes).and_later(since_0_4), Level(2), is_retired)
+});
+
+/// These serve the clients of 0.3.0 too.
+fn since_0_4(changes: Changes) -> Changes {
+    changes
+}
 
 /// The nodes of release 0.3.0 never run beside this build's, so the services that only nodes call need no rules.
 /// Its clients made `TakeBackupCut` only to nodes of 0.2.0.
@@ -33,9 +48,8 @@ pub struct EventSample {
     hash: u64,
 }
 
-/// Since release 0.3.0.
-fn changes() -> Changes {
-    Changes::since(include_str!("../../../formats/released/protocol-20.schema"))
+fn from_0_3_to_0_4(changes: Changes) -> Changes {
+    changes
         .added("ContainerReport", "scrub")
         .dispensable("ContainerReport", "scrub")
         .added("ContainerReport", "is_brief")
@@ -108,6 +122,6 @@ fn changes() -> Changes {
 }
 
 #[test]
-fn formats_of_the_last_release_are_spoken() {
-    LazyLock::force(&TRANSLATOR);
+fn formats_of_the_last_releases_are_spoken() {
+    RELEASED.iter().for_each(|it| _ = LazyLock::force(it));
 }

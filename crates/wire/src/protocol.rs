@@ -1,4 +1,4 @@
-//! The versions of the protocol that a build speaks: its own, and the last release's.
+//! The versions of the protocol that a build speaks: its own, and those of the releases whose programs it still serves.
 //!
 //! Two programs talk in the older one's version, and the newer one translates at its edge. So all other code sees only
 //! today's types. A message that the older version cannot hold is refused, and is never sent in part.
@@ -20,30 +20,40 @@ use crate::rpc::{Call, CallVisitor, Method, Service};
 #[derive(Clone, Copy)]
 pub struct Protocol {
     pub version: u8,
-    /// For the version before.
-    pub previous: Option<&'static LazyLock<Translator>>,
+    /// For the version before, the one before that, and so on.
+    pub earlier: &'static [&'static LazyLock<Translator>],
 }
 
 impl Protocol {
     pub fn of_this_build() -> Self {
-        Self { version: PROTOCOL.version, previous: crate::migration::RELEASED }
+        Self { version: PROTOCOL.version, earlier: crate::migration::RELEASED }
+    }
+
+    pub fn oldest_version(self) -> u8 {
+        self.version - self.earlier.len() as u8
     }
 
     /// The version that every node of a cluster at this level speaks.
     pub fn version_at(self, level: Level) -> u8 {
-        let is_previous = level < LEVEL && self.previous.is_some_and(|it| it.migration.is_written_at(level));
-        self.version - u8::from(is_previous)
+        let in_use = self.earlier.iter().take_while(|it| level < LEVEL && it.migration.is_written_at(level));
+        self.version - in_use.count() as u8
+    }
+
+    /// `None` for its own version, and for one that it does not speak.
+    pub(crate) fn translator(self, version: u8) -> Option<&'static Translator> {
+        let age = (self.version - 1).checked_sub(version)?;
+        self.earlier.get(usize::from(age)).map(|it| LazyLock::force(it))
     }
 
     /// `None` for its own version.
     fn migration_for(self, version: u8) -> Result<Option<&'static Migration>> {
-        match self.previous {
-            Some(previous) if version == self.version - 1 => Ok(Some(&previous.migration)),
-            _ => PROTOCOL.require(version).map(|()| None),
+        match self.translator(version) {
+            Some(translator) => Ok(Some(&translator.migration)),
+            None => PROTOCOL.require(version).map(|()| None),
         }
     }
 
-    /// Takes a value of either version off the front of `bytes`.
+    /// Takes a value of any of its versions off the front of `bytes`.
     pub(crate) fn decode_next<T: DeserializeOwned>(self, version: u8, bytes: &mut &[u8]) -> Result<T> {
         match self.migration_for(version)? {
             Some(migration) if !migration.root_of::<T>()?.is_unchanged => migration.decode_next(bytes),
@@ -58,7 +68,7 @@ impl Protocol {
     }
 }
 
-/// Converts messages between today's version and the one before.
+/// Converts messages between today's version and an earlier one.
 pub struct Translator {
     migration: Migration,
     /// Where the released schema has each call's number. Its request and its reply follow that.

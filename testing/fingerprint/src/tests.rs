@@ -87,6 +87,17 @@ fn the_frozen_schemas_have_exactly_the_released_fingerprints() {
         ("container-log", 8, 0xde75392069f94f3b),
         ("registry", 8, 0x63e8ec789c0a1044),
         ("backup", 2, 0x1cc79133f6b4d534),
+        // Release 0.4.0.
+        ("protocol", 21, 0xb75afe538a416ec8),
+        ("controller-log", 14, 0xe1639db8c8332c08),
+        ("container-log", 9, 0xc2646c99935b6544),
+        ("objects", 6, 0xb41dc9b74341295d),
+        ("registry", 9, 0x954d731e670a2bc6),
+        ("backup", 3, 0x95ba09bb810d389),
+        ("keeper-file", 1, 0xa42f591adb68f4b7),
+        ("coordinators-log", 1, 0x815ef92499640d33),
+        ("checkpoints", 1, 0xa8d9ba20138c53bc),
+        ("listener-calls", 1, 0x637983a69b9806fa),
     ];
     let folder = records_folder().join("released");
     let found = released.map(|(id, version, _)| {

@@ -14,7 +14,7 @@ use anabranch_registry::Location;
 use crate::shell::{Shell, numbers};
 
 /// The newest that this build does not speak.
-const OLDER: u8 = PROTOCOL.version - 2;
+const OLDER: u8 = PROTOCOL.version - 3;
 const HELLO_BYTES: usize = 24;
 const NODES: [(Role, usize); 3] = [(Role::Host, 1), (Role::Controller, 3), (Role::LogServer, 3)];
 
@@ -71,7 +71,8 @@ fn a_caller_of_an_older_build_is_told_the_hosts_version_and_is_logged() {
     let mut shell = Shell::with_plan(&[], one_host);
     let (mut caller, mut answer) = (TcpStream::connect(&shell.hosts).unwrap(), [0; HELLO_BYTES]);
     caller.write_all(&hello(OLDER)).and_then(|()| caller.read_exact(&mut answer)).unwrap();
-    assert_eq!(answer[..12], hello(PROTOCOL.version)[..12]);
+    assert_eq!(answer[..12], hello(PROTOCOL.version - 1)[..12], "the middle one of the three that it speaks");
+    assert_eq!(answer[15] & 0b11, 1, "it speaks one later version");
     let log = shell.node(Role::Host, 0).log.clone();
     wait_for("a warning", || Ok(fs::read_to_string(&log)?.contains(&mismatch("the caller")).then_some(())))
         .unwrap();

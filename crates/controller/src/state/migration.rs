@@ -2,31 +2,43 @@
 
 use std::sync::LazyLock;
 
-use anabranch_model::formats::CONTROLLER_LOG;
-use anabranch_model::{ContainerId, KeyRange, NodeName, OwnerEpoch};
+use anabranch_model::KeyRange;
+use anabranch_model::formats::{CONTROLLER_LOG, OLDEST_LEVEL};
 use anabranch_schema::Part::{Constant, Field, Variant};
 use anabranch_schema::{Changes, Migration, Versions};
 
 use super::catalog::OwnedSavedState;
-use super::{PlacementChange, Record, SeatChange, State};
+use super::{Record, State};
 
-pub static VERSIONS: Versions = Versions::new(CONTROLLER_LOG, &[&RELEASE_0_3, &RELEASE_0_2, &RELEASE_0_1]);
+pub static VERSIONS: Versions =
+    Versions::new(CONTROLLER_LOG, &[&RELEASE_0_4, &RELEASE_0_3, &RELEASE_0_2, &RELEASE_0_1]);
 
 /// What a constant is derived from.
 #[derive(serde::Deserialize)]
 struct NoFields {}
 
-/// Release 0.3.0 had a record for each container that moved.
-#[derive(serde::Deserialize)]
-struct LoneMove {
-    container: ContainerId,
-    host: NodeName,
-    epoch: OwnerEpoch,
-}
+/// From release 0.4.0 to today's types.
+static RELEASE_0_4: LazyLock<Migration> = LazyLock::new(|| {
+    Changes::since(include_str!("../../../../formats/released/controller-log-14.schema"))
+        .reads::<Record>("Record")
+        .reads::<State>("State")
+        .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
+        .build_reversible(OLDEST_LEVEL)
+});
 
-/// From release 0.3.0 to today's types.
+/// From release 0.3.0, which had a record for each container that moved, to 0.4.0.
 static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
+    let one_seat = |container, change, fields: &[_]| {
+        let head = [
+            Variant("PlacementChange", "Seats"),
+            Constant(vec![1]),
+            Field(container),
+            Variant("SeatChange", change),
+        ];
+        head.into_iter().chain(fields.iter().copied().map(Field)).collect()
+    };
     Changes::since(include_str!("../../../../formats/released/controller-log-13.schema"))
+        .up_to(&RELEASE_0_4)
         .reads::<Record>("Record")
         .reads::<State>("State")
         .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
@@ -48,12 +60,8 @@ static RELEASE_0_3: LazyLock<Migration> = LazyLock::new(|| {
         .added("GroupDescription", "loading_from")
         .added("ContainerAssignment", "stand_in")
         .added("ContainerAssignment", "stranded_owner")
-        .converted("PlacementChange", "Move", |LoneMove { container, host, epoch }| {
-            PlacementChange::Seats(vec![(container, SeatChange::Move { host, epoch })])
-        })
-        .converted("PlacementChange", "Successor", |(container, host)| {
-            PlacementChange::Seats(vec![(container, SeatChange::Successor(host))])
-        })
+        .spliced("PlacementChange", "Move", one_seat("container", "Move", &["host", "epoch"]))
+        .spliced("PlacementChange", "Successor", one_seat("0", "Successor", &["1"]))
         .build()
 });
 

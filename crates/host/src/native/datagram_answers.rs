@@ -7,7 +7,6 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use anabranch_model::formats::PROTOCOL;
 use anabranch_model::{ClientId, ClusterId, ContainerId, Segment, SegmentId};
 use anabranch_platform::{DatagramSocket, Env, OutgoingDatagrams};
 use anabranch_wire::calls::events::{Mark, Outcome, Written};
@@ -21,6 +20,8 @@ use super::refusals::Refusals;
 use super::tickets::{Bearer, Tickets};
 use crate::node::NodeHandle;
 use crate::tuning::{ANSWER_SHARED_WITHIN, ANSWERS_PER_DATAGRAM};
+
+const FIRST_VERSION_WITH_STAND_INS: u8 = 21;
 
 pub(super) struct Sender {
     pub address: SocketAddr,
@@ -186,7 +187,7 @@ impl<'a> AnswerSender<'a> {
     fn answer(&mut self, request: &Request, written: Written, now: Instant) -> Answer {
         let Request { id, arrived, known_routes, container, .. } = *request;
         let held_ms = (now - arrived).as_millis() as u32;
-        let knows_stand_ins = request.from.version == PROTOCOL.version;
+        let knows_stand_ins = request.from.version >= FIRST_VERSION_WITH_STAND_INS;
         let (routes_version, mut route_changes) = match known_routes < self.routes_version {
             true => self.node.routes().changes_since(known_routes, knows_stand_ins),
             false => (self.routes_version, None),

@@ -153,7 +153,7 @@ impl RouteTable {
         }
     }
 
-    /// Returns the latest version, and what has changed if that is later than `known`. The last release's clients know no
+    /// Returns the latest version, and what has changed if that is later than `known`. Clients of 0.3.0 know no
     /// stand-ins, and must be told of every host.
     pub fn changes_since(&self, known: u64, knows_stand_ins: bool) -> (u64, Option<RouteChanges>) {
         let table = self.0.borrow();

@@ -98,6 +98,15 @@ impl Changes {
         Self { today: next.released.clone(), next: Some(next), ..self }
     }
 
+    /// Adds the rules that lead from a later release to today's types. Those for what this release lacked are passed over.
+    /// Unlike [`Changes::up_to`], it converts in one step, and in both directions.
+    pub fn and_later(self, later: fn(Self) -> Self) -> Self {
+        let own = self.rules.len();
+        let all = later(self);
+        all.rules[own..].iter().for_each(|rule| rule.is_used.set(true));
+        all
+    }
+
     /// One of the schema's values is now a `T`.
     pub fn reads<T: DeserializeOwned>(mut self, value: &'static str) -> Self {
         self.add_root::<T>(Value::Named(value));

@@ -25,15 +25,14 @@ pub(super) enum CallingVersion {
 }
 
 impl CallingVersion {
-    /// Also gives what its hello offers. A test can pose as the last release's build, which has only the older version.
+    /// Also gives what its hello offers, which goes back one version at most. A test can pose as an earlier release's
+    /// build, which has only that version.
     pub fn new(protocol: Protocol, build: Build) -> (Self, Protocol) {
         let version = protocol.version_at(build.level);
-        match protocol.previous {
-            None => (Self::Own, protocol),
-            Some(previous) if version < protocol.version => {
-                (Self::Previous(previous), Protocol { version, previous: None })
-            }
-            Some(_) => (Self::Unknown(Vec::new()), protocol),
+        match (protocol.translator(version), protocol.earlier) {
+            (Some(posed), _) => (Self::Previous(posed), Protocol { version, earlier: &[] }),
+            (None, []) => (Self::Own, protocol),
+            (None, earlier) => (Self::Unknown(Vec::new()), Protocol { version, earlier: &earlier[..1] }),
         }
     }
 
@@ -42,8 +41,8 @@ impl CallingVersion {
         if matches!(self, Self::Previous(_)) {
             return Vec::new();
         }
-        let previous = ours.previous.filter(|_| servers_version < ours.version);
-        match std::mem::replace(self, previous.map_or(Self::Own, |it| Self::Previous(it))) {
+        let previous = ours.translator(servers_version);
+        match std::mem::replace(self, previous.map_or(Self::Own, Self::Previous)) {
             Self::Unknown(sent) if previous.is_some() => sent,
             _ => Vec::new(),
         }

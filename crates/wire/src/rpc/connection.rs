@@ -272,8 +272,12 @@ impl Connection {
         self.connected.store(true, Relaxed);
         let mut inbox = Inbox::new(socket.reader, None);
         let read = async {
-            let hello =
-                Hello::accept(&inbox.take(Hello::BYTES).await?, address, self.protocol, settings.cluster);
+            let hello = Hello::from_server(
+                &inbox.take(Hello::BYTES).await?,
+                address,
+                self.protocol,
+                settings.cluster,
+            );
             let hello = hello.map_err(|broken| token.on_failure(broken))?;
             if let (Some(pin), Some(found)) = (&self.pin, hello.cluster) {
                 let expected = *pin.get_or_init(|| found);

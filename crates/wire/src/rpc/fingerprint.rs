@@ -32,7 +32,7 @@ fn formats_have_not_changed_without_their_versions() {
 
     let mut hello = Hello {
         version: 4,
-        speaks_previous: true,
+        oldest_version: 3,
         release: anabranch_model::ReleaseNumber { major: 5, minor: 6, patch: 7, is_final: true },
         is_from_node: true,
         heartbeat: Duration::from_millis(1),

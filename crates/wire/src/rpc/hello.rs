@@ -13,6 +13,9 @@
 //! Each side names its own version, and sets the fourth bit if it speaks the one before too. A caller sends its calls
 //! straight behind its hello. An older server passes over those, and the caller sends them again once it has heard why.
 //!
+//! A server greets before it has heard the caller, and a caller of 0.3.0 accepts no version but the next after its own. So a
+//! server that speaks three versions names the middle one, and its flags' lowest two bits count the later ones.
+//!
 //! This layout must never change, so that any two builds can tell each other that they differ.
 //!
 //! A server that will not talk to the caller sends a [`Denial`], having read none of its calls.
@@ -35,6 +38,8 @@ const NAMES_CALLER: u32 = 1 << 30;
 const FROM_NODE: u32 = 1 << 29;
 const SPEAKS_PREVIOUS: u32 = 1 << 28;
 const INTERVAL_MASK: u32 = SPEAKS_PREVIOUS - 1;
+const SERVERS_FLAGS_AT: usize = 15;
+const LATER_VERSIONS_MASK: u8 = 0b11;
 
 /// Why a server will not talk to a caller. It has read none of the caller's calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -90,8 +95,9 @@ impl Denial {
 }
 
 pub(super) struct Hello {
+    /// The newest that its sender speaks.
     pub version: u8,
-    pub speaks_previous: bool,
+    pub oldest_version: u8,
     /// A caller's.
     pub release: ReleaseNumber,
     /// How often the caller wants to hear from a server that owes it an answer.
@@ -112,7 +118,7 @@ impl Hello {
     pub fn new(protocol: Protocol, release: ReleaseNumber, cluster: Option<ClusterId>) -> Self {
         Self {
             version: protocol.version,
-            speaks_previous: protocol.previous.is_some(),
+            oldest_version: protocol.oldest_version(),
             release,
             heartbeat: Duration::ZERO,
             cluster,
@@ -124,8 +130,10 @@ impl Hello {
 
     /// Release 0.1.0 takes the zeros for part of the version, which it shows to its user.
     pub fn encode_as_server(&self) -> Vec<u8> {
-        let mut bytes = self.encode();
+        let named = self.version.min(self.oldest_version + 1);
+        let mut bytes = Self { version: named, ..*self }.encode();
         bytes[MAGIC.len() + 1..][..6].rotate_left(3);
+        bytes[SERVERS_FLAGS_AT] |= self.version - named;
         bytes
     }
 
@@ -136,7 +144,7 @@ impl Hello {
         let heartbeat_ms = self.heartbeat.as_millis().min(u128::from(INTERVAL_MASK)) as u32;
         let names_caller = if self.names_caller { NAMES_CALLER } else { 0 };
         let from_node = if self.is_from_node { FROM_NODE } else { 0 };
-        let previous = if self.speaks_previous { SPEAKS_PREVIOUS } else { 0 };
+        let previous = if self.oldest_version < self.version { SPEAKS_PREVIOUS } else { 0 };
         bytes.put_u32_le(
             heartbeat_ms | self.boot.map_or(0, |_| NAMES_BOOT) | names_caller | from_node | previous,
         );
@@ -144,9 +152,23 @@ impl Hello {
         bytes
     }
 
-    /// Decodes the other side's hello, and checks that a node of `our_cluster` may talk to it.
-    pub fn accept(
+    pub fn from_caller(bytes: &[u8], ours: Protocol, our_cluster: Option<ClusterId>) -> Result<Self, Broken> {
+        Self::accept(bytes, 0, &"the caller", ours, our_cluster)
+    }
+
+    pub fn from_server(
         bytes: &[u8],
+        server: &dyn Display,
+        ours: Protocol,
+        our_cluster: Option<ClusterId>,
+    ) -> Result<Self, Broken> {
+        Self::accept(bytes, bytes[SERVERS_FLAGS_AT] & LATER_VERSIONS_MASK, server, ours, our_cluster)
+    }
+
+    /// Decodes the other side's hello, and checks that a node of `our_cluster` may talk to it.
+    fn accept(
+        bytes: &[u8],
+        later_versions: u8,
         sender: &dyn Display,
         ours: Protocol,
         our_cluster: Option<ClusterId>,
@@ -159,15 +181,10 @@ impl Hello {
             .ok_or_else(|| Error::Malformed("the other end does not speak Anabranch's protocol".into()))?;
         let [version, release @ ..] = bytes.get_u32_le().to_le_bytes();
         let (interval, id) = (bytes.get_u32_le(), bytes.get_u64_le());
-        let (release, speaks_previous) =
-            (ReleaseNumber::from_bytes(release), interval & SPEAKS_PREVIOUS != 0);
-        let is_spoken = match i16::from(version) - i16::from(ours.version) {
-            -1 => ours.previous.is_some(),
-            0 => true,
-            1 => speaks_previous,
-            _ => false,
-        };
-        if !is_spoken {
+        let release = ReleaseNumber::from_bytes(release);
+        let oldest_version = version.saturating_sub(u8::from(interval & SPEAKS_PREVIOUS != 0));
+        let version = version.saturating_add(later_versions);
+        if version.min(ours.version) < oldest_version.max(ours.oldest_version()) {
             let (what, found) = (format!("the protocol of {sender}"), version.into());
             return Err(Error::WrongVersion { what, found, supported: ours.version.into() }.into());
         }
@@ -181,7 +198,7 @@ impl Hello {
             }
             _ => Ok(Self {
                 version,
-                speaks_previous,
+                oldest_version,
                 release,
                 heartbeat,
                 cluster,

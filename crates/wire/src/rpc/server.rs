@@ -149,7 +149,7 @@ impl Server {
     /// Serves until it is dropped, which also closes its connections.
     pub async fn run(self, mut listener: Box<dyn Listener>) -> Infallible {
         // Planning takes long enough to hold up other callers, so it is done before there are any.
-        self.protocol.previous.map(LazyLock::force);
+        self.protocol.earlier.iter().for_each(|it| _ = LazyLock::force(it));
         let server = Arc::new(self);
         let running = watch::Sender::new(());
         let mut backoff = Backoff::default();
@@ -259,9 +259,7 @@ impl Server {
         self.env.timeout(NODES_HELLO_WITHIN, caller.reader.read_exact(&mut hello)).await?.ok()?;
         let rest = std::mem::replace(&mut caller.reader, Box::new(tokio::io::empty()));
         caller.reader = Box::new(std::io::Cursor::new(hello).chain(rest));
-        Some(
-            Hello::accept(&hello, &"the caller", self.protocol, self.cluster).is_ok_and(|it| it.is_from_node),
-        )
+        Some(Hello::from_caller(&hello, self.protocol, self.cluster).is_ok_and(|it| it.is_from_node))
     }
 
     async fn deny(&self, mut socket: Socket, denial: Denial) -> std::io::Result<()> {
@@ -283,7 +281,7 @@ impl Server {
         let mut hello = [0; Hello::BYTES];
         caller.reader.read_exact(&mut hello).await.is_ok()
             && matches!(
-                Hello::accept(&hello, &"the caller", self.protocol, self.cluster),
+                Hello::from_caller(&hello, self.protocol, self.cluster),
                 Err(Broken::Protocol(Error::WrongCluster { .. }))
             )
     }
@@ -375,9 +373,8 @@ impl Server {
         inbox: &mut Inbox,
     ) -> Result<Infallible, Broken> {
         let hello = self.env.timeout(HELLO_WITHIN, inbox.take(Hello::BYTES)).await;
-        let hello = Hello::accept(
+        let hello = Hello::from_caller(
             &hello.ok_or(Error::Malformed("no hello arrived".into()))??,
-            &"the caller",
             self.protocol,
             self.cluster,
         )?;
@@ -394,8 +391,8 @@ impl Server {
         if guest.is_none() && hello.names_caller && hello.boot.is_some() && hello.boot == self.boot {
             session.answering.level.get_or_init(|| self.env.level().clone());
         }
-        if let Some(previous) = self.protocol.previous.filter(|_| hello.version < self.protocol.version) {
-            session.answering.translator.get_or_init(|| previous);
+        if let Some(translator) = self.protocol.translator(hello.version) {
+            session.answering.translator.get_or_init(|| translator);
         }
         let client = || guest.map(|guest| guest.principal.client.clone());
         let is_client = !is_node || !hello.is_from_node;

@@ -74,8 +74,8 @@ static TRANSLATOR: LazyLock<Translator> = LazyLock::new(|| {
         .reverted("Receipt", "small_print", |()| Some(small_print()));
     Translator::of_calls(changes, Level(1), new::Bank::visit_calls)
 });
-static OLD: Protocol = Protocol { version: 30, previous: None };
-static NEW: Protocol = Protocol { version: 31, previous: Some(&TRANSLATOR) };
+static OLD: Protocol = Protocol { version: 30, earlier: &[] };
+static NEW: Protocol = Protocol { version: 31, earlier: &[&TRANSLATOR] };
 
 fn small_print() -> String {
     "terms ".repeat(100)

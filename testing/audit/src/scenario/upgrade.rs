@@ -16,7 +16,7 @@ use crate::storm::disk;
 
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
 /// As the runbook calls them.
-const RELEASES: [&str; 2] = ["0.4.0", "0.5.0"];
+const RELEASES: [&str; 2] = ["0.5.0", "0.6.0"];
 /// Each is a log server, a host or a controller.
 const NODES: usize = 11;
 const NEW_CLIENTS_EVENTS: usize = 30;
