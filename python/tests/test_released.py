@@ -19,14 +19,17 @@ import anabranch
 PROGRAM = TARGET / "debug/anabranch"
 YEAR_2100 = 4_102_444_800
 BACKUP_VERSION = 4
+# Its formats are still written until the upgrade is finalised.
+LAST_RELEASE = "0.4.0"
 UNLOCKED = ("--names-never-reused", "--keep-tokens")
 
 
-@pytest.fixture(autouse=True, params=["0.2.0", "0.3.0"])
-def site(request: pytest.FixtureRequest, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+@pytest.fixture(autouse=True, params=["0.2.0", "0.3.0", "0.4.0"])
+def site(request: pytest.FixtureRequest, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
+    """Gives the release."""
     monkeypatch.chdir(tmp_path)
     subprocess.run(["tar", "-xJf", ROOT / f"formats/fixtures/{request.param}/site.tar.xz"], check=True)
-    yield
+    yield request.param
     shutil.rmtree(tmp_path)
 
 
@@ -53,7 +56,9 @@ def command(*words: str) -> str:
 
 
 @contextmanager
-def deployed(folder: str, from_backup: str | None = None) -> Iterator[anabranch.Client]:
+def deployed(
+    folder: str, from_backup: str | None = None, *, upgrades: bool = False
+) -> Iterator[anabranch.Client]:
     """Takes the runbook's steps, and kills the nodes at the end. Hosts have the defaults, unlike in `up`."""
     command("certs", f"{folder}/certs", "127.0.0.1")
     certs = f"--certs={folder}/certs/127.0.0.1"
@@ -71,7 +76,7 @@ def deployed(folder: str, from_backup: str | None = None) -> Iterator[anabranch.
 
         registry = f"--registry={start('registry', 0)}"
         storage = f"--long-term=file-store://{start('file-store', 0)}"
-        if not from_backup:
+        if upgrades:
             command("upgrade", registry, certs)
         for index in range(3):
             start("log-server", index)
@@ -143,12 +148,12 @@ def back_up(location: str) -> set[int]:
     return {file.read_bytes()[0] for file in set(Path(location).rglob("*index-*")) - before}
 
 
-def test_a_killed_cluster_is_whole_and_its_backups_go_on_at_the_same_locations() -> None:
+def test_a_killed_cluster_is_whole_and_its_backups_go_on_at_the_same_locations(site: str) -> None:
     with running("cluster") as client:
         check(client, 100)
         go_on(client, 110)
-        assert back_up("backup") == {BACKUP_VERSION}
-    with running("cluster") as client:
+        assert back_up("backup") == {BACKUP_VERSION - (site == LAST_RELEASE)}
+    with running("cluster", "--finalise") as client:
         client.commit(told("transaction"), participants=1)
         client.wait_until_readable(told("transaction"))
         assert [it.data for it in client.reader("pending", until="tail")] == [b"undecided"]
@@ -159,14 +164,16 @@ def test_a_killed_cluster_is_whole_and_its_backups_go_on_at_the_same_locations()
             check(client, last)
 
 
-def test_a_killed_cluster_is_whole_while_its_segments_move_to_the_containers_that_hosts_gain() -> None:
-    with deployed("cluster") as client:
+def test_a_killed_cluster_is_whole_while_its_segments_move_to_the_containers_that_hosts_gain(
+    site: str,
+) -> None:
+    with deployed("cluster", upgrades=site != LAST_RELEASE) as client:
         check(client, 100)
         go_on(client, 110)
         # The release had containers 0 and 1.
         wait_until(lambda: all(max(containers_of(it)) > 1 for it in ["payments", "balances", "table"]))
         go_on(client, 120)
-    with deployed("cluster") as client:
+    with deployed("cluster", upgrades=site != LAST_RELEASE) as client:
         client.commit(told("transaction"), participants=1)
         assert [it.data for it in client.reader("pending", until="tail")] == [b"undecided"]
         go_on(client, 130)
@@ -189,7 +196,7 @@ def test_the_releases_backups_are_restored(location: str) -> None:
         go_on(client, 110)
 
 
-@pytest.mark.parametrize("site", ["0.3.0"], indirect=True)
+@pytest.mark.parametrize("site", ["0.3.0", "0.4.0"], indirect=True)
 @pytest.mark.parametrize("flags", [["cluster"], ["restored", "--from-backup=backup", "--keep-tokens"]])
 def test_a_writers_generation_and_the_gaps_between_its_numbers_are_kept(flags: list[str]) -> None:
     with running(*flags) as client:
@@ -223,7 +230,7 @@ def test_a_standby_goes_on_at_the_releases_location_through_restarts_and_each_st
     with ExitStack() as stack:
         standby = None
         for last in [110, 120, 130]:
-            with running("cluster", listen) as client:
+            with running("cluster", listen, "--finalise") as client:
                 if standby is None:
                     standby = stack.enter_context(subprocess.Popen(follow))
                     stack.callback(standby.kill)

@@ -35,6 +35,7 @@ def check_and_add(cluster: Cluster, partitions: list[dict[str, Any]], key: str) 
     """Each partition has what it had, and a new record comes after every offset that anyone was told."""
     kafka = {"bootstrap.servers": cluster.brokers}
     options = {"group.id": "billing", "enable.partition.eof": True, "enable.auto.commit": False}
+    options["fetch.wait.max.ms"] = 10
     consumer, producer = Consumer(kafka | options), Producer(kafka | {"enable.idempotence": True})
     for told in partitions:
         topic, partition = told["topic"], told["partition"]

@@ -205,7 +205,7 @@ mod tests {
     fn an_intact_datagram_of_another_version_is_rejected_as_that() {
         let mut bytes = Datagram::Probe(DatagramId(7)).encode(&[]).unwrap();
         let (checksum, rest) = bytes.split_at_mut(CHECKSUM_BYTES);
-        rest[0] -= 2;
+        rest[0] = Protocol::of_this_build().oldest_version() - 1;
         checksum.copy_from_slice(&Checksum::of(rest).0.to_le_bytes());
         assert!(matches!(Datagram::decode(&bytes), Err(Error::WrongVersion { .. })));
     }

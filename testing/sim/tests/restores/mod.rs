@@ -746,7 +746,7 @@ fn a_restore_refuses_waiting_nodes_of_the_last_release_and_leaves_their_records_
         assert_eq!(Restoration::all(&registry).await, Ok(Vec::new()));
         target(&site).contents().await.unwrap().require_unpromoted().unwrap();
         let rows = site.cluster.registry_store.open(&env).load().await.unwrap();
-        assert_eq!(rows["init/roll-call"].value.as_ref().unwrap()[0], formats::REGISTRY.version);
+        assert_eq!(rows["init/roll-call"].value.as_ref().unwrap()[0], formats::REGISTRY.version - 1);
     });
 }
 
