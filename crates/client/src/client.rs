@@ -19,6 +19,7 @@ use anabranch_wire::calls::tokens::{CreateToken, ListTokens, RevokeToken, TokenD
 use anabranch_wire::rpc::Call;
 use parking_lot::Mutex;
 
+use crate::kind::StreamKind;
 use crate::open_streams::OpenStreams;
 use crate::stream::StreamState;
 use crate::transport::{Hosts, Probe};
@@ -78,7 +79,7 @@ impl Client {
             topic: Default::default(),
         };
         let map = self.hosts.change(request).await?;
-        Ok(self.share(name, map, None))
+        Ok(self.share(name, map, StreamKind::Plain))
     }
 
     pub async fn stream(&self, name: &str) -> Result<Stream> {
@@ -292,8 +293,8 @@ impl Client {
 
     async fn open(&self, name: &str, deadline: Option<Duration>) -> Result<Stream> {
         let name = name.parse()?;
-        let (map, partitions) = crate::topic::open_either(&self.hosts, &name, deadline).await?;
-        Ok(self.share(name, map, partitions))
+        let (map, kind) = crate::topic::open_either(&self.hosts, &name, deadline).await?;
+        Ok(self.share(name, map, kind))
     }
 
     async fn list_groups(&self, only: Option<GroupName>) -> Result<Vec<GroupDescription>> {
@@ -303,13 +304,13 @@ impl Client {
     }
 
     /// All handles on one stream share their state, so that their writers' events travel together.
-    pub(crate) fn share(&self, name: StreamName, map: StreamMap, partitions: Option<u32>) -> Stream {
+    pub(crate) fn share(&self, name: StreamName, map: StreamMap, kind: StreamKind) -> Stream {
         let mut streams = self.streams.lock();
         if let Some(state) = streams.get(map.stream) {
             state.map_cache.learn(map);
             return Stream(state);
         }
-        let stream = Stream::new(&self.hosts, &self.buffer, name, map, partitions);
+        let stream = Stream::new(&self.hosts, &self.buffer, name, map, kind);
         streams.insert(stream.id(), &stream.0);
         stream
     }

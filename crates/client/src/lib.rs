@@ -33,6 +33,7 @@ mod doubt;
 mod expired;
 mod group_start;
 mod groups;
+mod kind;
 mod losses;
 mod nodes;
 mod open_streams;

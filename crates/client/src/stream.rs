@@ -14,6 +14,7 @@ use anabranch_wire::calls::control::{
 use anabranch_wire::calls::events::{ListSegments, MAX_CALL_ITEMS, WriterNames};
 
 use crate::append::{Name, SegmentMapCache, unlock};
+use crate::kind::StreamKind;
 use crate::transport::{Hosts, Need, Probe, Wait, retry_query};
 use crate::writer::{Buffer, Outlet};
 use crate::{
@@ -49,15 +50,15 @@ impl Stream {
         buffer: &Buffer,
         name: StreamName,
         map: StreamMap,
-        partitions: Option<u32>,
+        kind: StreamKind,
     ) -> Self {
-        let map_cache = Arc::new(SegmentMapCache::new(hosts, name, map, partitions));
+        let map_cache = Arc::new(SegmentMapCache::new(hosts, name, map, kind));
         Self(Arc::new(StreamState { outlet: Outlet::anonymous(&map_cache, buffer), map_cache }))
     }
 
     /// For a stream that the client uses on a worker's behalf.
     pub(crate) fn internal(hosts: &Arc<Hosts>, name: StreamName, map: StreamMap) -> Self {
-        Self::new(hosts, &Buffer::new(hosts.settings.write_buffer_bytes), name, map, None)
+        Self::new(hosts, &Buffer::new(hosts.settings.write_buffer_bytes), name, map, StreamKind::Plain)
     }
 
     pub fn name(&self) -> &StreamName {
@@ -354,11 +355,13 @@ impl Stream {
     /// One try at [`Stream::map`], which waits for no slow host.
     pub(crate) async fn refresh_map(&self, probe: Probe) {
         let (hosts, name) = (self.hosts(), self.name().clone());
-        let map = match self.partitions() {
-            None => hosts.call_hedged(&OpenStream { name }, probe).await,
-            Some(_) => Box::pin(hosts.call_hedged(&OpenTopic { name, lists_cuts: false }, probe))
-                .await
-                .map(|topic| topic.map),
+        let map = match self.kind() {
+            StreamKind::Plain => hosts.call_hedged(&OpenStream { name }, probe).await,
+            StreamKind::Topic { .. } => {
+                Box::pin(hosts.call_hedged(&OpenTopic { name, lists_cuts: false }, probe))
+                    .await
+                    .map(|topic| topic.map)
+            }
         };
         map.ok().filter(|map| map.stream == self.id()).map(|map| self.0.map_cache.learn(map));
     }

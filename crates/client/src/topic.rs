@@ -6,9 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{
-    Address, Error, Event, KeyRange, Position, Result, StreamMap, StreamName, StreamSettings,
-};
+use anabranch_model::{Address, Error, KeyRange, Position, Result, StreamMap, StreamName, StreamSettings};
 use anabranch_wire::calls::control::{
     ChangeTopic, CreateStream, ExpireTopic, OpenStream, OpenTopic, TopicChange, TopicDescription,
     TopicSettings,
@@ -16,7 +14,7 @@ use anabranch_wire::calls::control::{
 use anabranch_wire::calls::events::{CallListener, GetKafkaAddress};
 use bytes::Bytes;
 
-use crate::append::SegmentMapCache;
+use crate::kind::StreamKind;
 use crate::transport::{Hosts, Wait};
 use crate::{Client, Stream};
 
@@ -47,17 +45,16 @@ impl Client {
     ) -> Result<Stream> {
         let name: StreamName = name.parse()?;
         let segments = segments.unwrap_or(partitions.min(MOST_FIRST_SEGMENTS).next_power_of_two());
-        let partitions = Some(partitions);
         let request = |request_id| CreateStream {
             request_id,
             name: name.clone(),
             segments,
             settings,
-            partitions,
+            partitions: Some(partitions),
             topic: topic.clone(),
         };
         let map = self.hosts.change(request).await?;
-        Ok(self.share(name, map, partitions))
+        Ok(self.share(name, map, StreamKind::Topic { partitions }))
     }
 
     /// For a Kafka listener. It refuses any other stream.
@@ -70,7 +67,8 @@ impl Client {
     #[doc(hidden)]
     pub async fn open_topic(&self, request: OpenTopic) -> Result<(Stream, TopicDescription)> {
         let topic = self.hosts.query(&request).await?;
-        Ok((self.share(request.name, topic.map.clone(), Some(topic.partitions())), topic))
+        let kind = StreamKind::Topic { partitions: topic.partitions() };
+        Ok((self.share(request.name, topic.map.clone(), kind), topic))
     }
 
     /// For a Kafka listener. It tries once.
@@ -89,7 +87,14 @@ impl Client {
 impl Stream {
     /// `None` unless it is a topic.
     pub fn partitions(&self) -> Option<u32> {
-        self.0.map_cache.partitions
+        match self.kind() {
+            StreamKind::Plain => None,
+            StreamKind::Topic { partitions } => Some(partitions),
+        }
+    }
+
+    pub(crate) fn kind(&self) -> StreamKind {
+        self.0.map_cache.kind
     }
 
     /// For a Kafka listener. As [`Stream::tail`], for only the segments that have some of these keys.
@@ -115,24 +120,18 @@ impl Stream {
     /// A group shares out keys and keeps state by their hashes, which do not say where a topic's records are.
     pub(crate) fn require_not_topic(&self) -> Result<()> {
         let refusal = || format!("{} is a topic, which no stage or sink can read; use a reader", self.name());
-        self.partitions().map_or(Ok(()), |_| Err(Error::Invalid(refusal())))
+        match self.kind() {
+            StreamKind::Plain => Ok(()),
+            StreamKind::Topic { .. } => Err(Error::Invalid(refusal())),
+        }
     }
 }
 
-impl SegmentMapCache {
-    /// What is stored for this event, if that is not the event itself.
-    #[inline]
-    pub fn place(&self, event: &Event) -> Result<Option<Event>> {
-        self.partitions.map(|partitions| anabranch_records::place(event, partitions)).transpose()
-    }
-}
-
-/// A stream's map, and its number of partitions if it is a topic.
 pub async fn open_either(
     hosts: &Arc<Hosts>,
     name: &StreamName,
     deadline: Option<Duration>,
-) -> Result<(StreamMap, Option<u32>)> {
+) -> Result<(StreamMap, StreamKind)> {
     match hosts.query_until(&OpenStream { name: name.clone() }, deadline, Wait::Suspicious).await {
         Err(Error::IsTopic(name)) => {
             let topic = Box::pin(hosts.query_until(
@@ -141,8 +140,8 @@ pub async fn open_either(
                 Wait::Suspicious,
             ))
             .await?;
-            Ok((topic.map.clone(), Some(topic.partitions())))
+            Ok((topic.map.clone(), StreamKind::Topic { partitions: topic.partitions() }))
         }
-        map => Ok((map?, None)),
+        map => Ok((map?, StreamKind::Plain)),
     }
 }

@@ -14,6 +14,7 @@ use tokio::sync::OnceCell;
 
 use super::outline::{self, Outline};
 use super::{Named, Stored};
+use crate::kind::StreamKind;
 use crate::transport::{Awaited, Hosts, Wait};
 use crate::tuning::{LONGEST_TRACE_PAUSE, TRACE_AFTER};
 
@@ -46,8 +47,7 @@ pub struct SegmentMapCache {
     pub hosts: Arc<Hosts>,
     pub stream: StreamId,
     pub name: StreamName,
-    /// If it is a topic.
-    pub partitions: Option<u32>,
+    pub kind: StreamKind,
     /// A datagram's denial counts as unknown. So writes use connections until one has shown that the token may write.
     pub is_writable: AtomicBool,
     map: Mutex<Arc<StreamMap>>,
@@ -61,12 +61,12 @@ pub struct SegmentMapCache {
 }
 
 impl SegmentMapCache {
-    pub fn new(hosts: &Arc<Hosts>, name: StreamName, map: StreamMap, partitions: Option<u32>) -> Self {
+    pub fn new(hosts: &Arc<Hosts>, name: StreamName, map: StreamMap, kind: StreamKind) -> Self {
         Self {
             hosts: hosts.clone(),
             stream: map.stream,
             name,
-            partitions,
+            kind,
             is_writable: AtomicBool::new(!hosts.env.is_secure()),
             map: Mutex::new(Arc::new(map)),
             learned_at: Mutex::new(hosts.env.now()),

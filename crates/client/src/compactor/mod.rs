@@ -29,6 +29,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use self::input::Input;
 use self::sieve::Sieve;
 use self::survivors::Survivors;
+use crate::kind::StreamKind;
 use crate::reader::base::with_origin;
 use crate::reader::cursor::Leg;
 use crate::reader::subscription::LegReader;
@@ -172,8 +173,13 @@ impl Job {
         let client = &self.shared.client;
         let (mut digest, mut indexed) = (0, Offset(0));
         let (mut transaction, mut renewed) = (client.begin(TRANSACTION_TIMEOUT).await?, self.env().now());
-        let base =
-            Stream::new(&client.hosts, &Buffer::new(0), self.name.clone(), (*self.new_base).clone(), None);
+        let base = Stream::new(
+            &client.hosts,
+            &Buffer::new(0),
+            self.name.clone(),
+            (*self.new_base).clone(),
+            StreamKind::Plain,
+        );
         let mut sieve = Sieve::new(survivors, self.work.old_base.as_ref(), self.env().wall_clock());
         let (mut input, mut thinner) = (self.input(), Thinner::default());
         let (mut buffer, mut scratch) = (BytesMut::new(), Vec::new());

@@ -24,6 +24,7 @@ use crate::append::{
     Appender, FindHolder, InFlightAppend, Layout, OutgoingAppend, Probing, SendLimit, SendWindows,
     is_throttled, smaller_append_bytes,
 };
+use crate::kind::Placed;
 use crate::tuning::{
     CUT_OFF_STEP_PAUSE, CUT_OFF_STEPS, FEW_APPENDS, LATE_FLOOR, LONGEST_LATE_CHECK_PAUSE, MAX_GATHERED_BYTES,
     MAX_HELD_UP, MAX_UNSENT_BYTES, MIN_CUT_OFF_BYTES, MOST_EXTENDED_IN_CROWD_BYTES, MOST_EXTENSIONS,
@@ -157,7 +158,11 @@ impl Shadows {
         self.parts().map(|(_, part)| part.voucher).sum()
     }
 
-    pub fn push(&mut self, now: Instant, event: &Event) {
+    pub fn push(&mut self, now: Instant, event: &Placed) {
+        self.route(now, event);
+    }
+
+    fn route(&mut self, now: Instant, event: &Event) {
         if self.halt.is_some() {
             return;
         }
@@ -180,7 +185,7 @@ impl Shadows {
     }
 
     /// As [`Shadows::push`], if that would make nothing due, and there is room. Tells whether the event was taken.
-    pub fn try_gather(&mut self, event: &Event) -> bool {
+    pub fn try_gather(&mut self, event: &Placed) -> bool {
         let bytes = event.encoded();
         let is_calm = self.gathering_until.is_some()
             && self.queued.is_empty()
@@ -519,7 +524,7 @@ impl Appender for Shadows {
         (self.map, self.outdated) = (layout.map, false);
         for mut events in gathered {
             while !events.is_empty() {
-                self.push(now, &Event::split_from(&mut events).expect("whole events are gathered"));
+                self.route(now, &Event::split_from(&mut events).expect("whole events are gathered"));
             }
         }
     }

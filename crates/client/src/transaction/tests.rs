@@ -1,3 +1,4 @@
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,7 +17,8 @@ use super::lane::MOST_DETOURS;
 use super::pacing::Pacing;
 use super::shadows::{Halt, Shadows};
 use crate::append::{Appender, Layout, OutgoingAppend};
-use crate::testing::{Epochs, KEYS, SECOND, by_key, event, padded_event, some_instant, take_any};
+use crate::kind::{Placed, StreamKind};
+use crate::testing::{self, Epochs, KEYS, SECOND, by_key, some_instant, take_any};
 
 const PACING: Pacing = Pacing {
     linger: Duration::from_secs(2),
@@ -29,6 +31,14 @@ const PACING: Pacing = Pacing {
 };
 
 const WHO: Enlisted = Enlisted { txn: TxnId(1), participant: Participant(0), permit: WritePermit::NONE };
+
+fn event(key: u64, number: u64) -> Placed<'static> {
+    padded_event(key, number, 0)
+}
+
+fn padded_event(key: u64, number: u64, padding_bytes: usize) -> Placed<'static> {
+    StreamKind::Plain.place(Cow::Owned(testing::padded_event(key, number, padding_bytes))).unwrap()
+}
 
 /// The store's rules on shadows.
 struct Store {
@@ -146,7 +156,7 @@ fn write_at_random(has_detours: bool) {
             }
         }
         requests.iter().for_each(|(_, late)| _ = store.append(late));
-        assert_eq!(by_key(&store.commit(&shadows)), by_key(&written), "seed {seed}");
+        assert_eq!(by_key(&store.commit(&shadows)), by_key(written.iter().map(|it| &**it)), "seed {seed}");
         detours += shadows.detours().count();
     }
     assert_eq!(detours > 3000, has_detours);

@@ -10,6 +10,7 @@ mod tally;
 mod tests;
 mod writers;
 
+use std::borrow::Cow;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,6 +23,7 @@ use futures::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::append::{AppendSender, Layout, Named, SegmentMapCache};
+use crate::kind::Placed;
 use crate::prefetch::prefetch;
 use crate::transport::{Hosts, Sent};
 use lane::Pending;
@@ -127,7 +129,7 @@ impl Writer {
 
     /// As [`Writer::write`], for an event that was read, or made with [`Event::encode`].
     pub async fn write_event(&mut self, event: Event) -> Result<Ack> {
-        let event = self.outlet.map_cache.place(&event)?.unwrap_or(event);
+        let event = self.outlet.map_cache.kind.place(Cow::Owned(event))?;
         self.accept(self.last.next(), event).await
     }
 
@@ -170,8 +172,8 @@ impl Writer {
         Event::encode(&mut BytesMut::new(), key, payload, self.outlet.hosts.env.wall_clock())
     }
 
-    async fn accept(&mut self, sequence: Sequence, event: Event) -> Result<Ack> {
-        let event = match self.write_alone(sequence, event) {
+    async fn accept(&mut self, sequence: Sequence, event: Placed<'_>) -> Result<Ack> {
+        let event = match self.write_alone(sequence, event.into_event()) {
             Ok(ack) => return Ok(ack),
             Err(event) => event,
         };

@@ -1,5 +1,6 @@
 //! Writers whose events are numbered by the caller, so that they can be written again after a restart.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -128,7 +129,7 @@ impl NamedWriter {
             let last = self.writer.last;
             return Err(Error::Invalid(format!("sequence number {sequence} must be higher than {last}")));
         }
-        let event = self.writer.outlet.map_cache.place(&event)?.unwrap_or(event);
+        let event = self.writer.outlet.map_cache.kind.place(Cow::Owned(event))?;
         self.writer.outlet.append_sender.wait_for(|writers| writers.has_room_in_window().then_some(())).await;
         self.writer.accept(sequence, event).await
     }

@@ -17,3 +17,4 @@ mod site;
 mod storms;
 mod transaction_storms;
 mod transactions;
+mod ways;
