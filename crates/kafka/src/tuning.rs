@@ -88,8 +88,12 @@ pub const CHECKPOINTS_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A partition forgets a producer that has been silent for so long.
 pub const PRODUCERS_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
-/// How many producers a partition remembers, by the memory that there is. The most still fit in one event.
-pub const PRODUCERS_PER_PARTITION: (usize, usize) = (64, 50_000);
+/// Until then it may send its last batches again. That is twice librdkafka's limit for a delivery, and five times Java's.
+pub const PRODUCERS_RETRY_FOR: Duration = Duration::from_secs(600);
+/// So many still fit in one event.
+pub const MAX_PRODUCERS_PER_PARTITION: usize = 50_000;
+/// Several times any client's longest pause before a retry.
+pub const RESUMPTIONS_KEPT_FOR: Duration = Duration::from_secs(120);
 pub const MEMORY_BYTES_PER_PRODUCER: usize = 200;
 
 /// Retention gives up on a topic, for this round, if it cannot be read for so long.

@@ -46,10 +46,12 @@ impl Subkeys {
             Self::None => note(event.key()),
             Self::Rows => note_under(0, event.header(ROW_HEADER).unwrap_or_default()),
             Self::Records => {
-                let Some(StoredBatch { batch, link, .. }) = StoredBatch::from_event(event) else { return };
+                let Some(StoredBatch { batch, link, sender, .. }) = StoredBatch::from_event(event) else {
+                    return;
+                };
                 note_under(0, &[]);
                 match link.and(batch.producer()) {
-                    Some(producer) => note_under(1, &producer.id.to_le_bytes()),
+                    Some(producer) => note_under(1, &sender.scoped_id.unwrap_or(producer.id).to_le_bytes()),
                     None => note_under(0, &[]),
                 }
                 for record in batch.records().unwrap_or_default().map_while(|record| record.ok()) {

@@ -17,4 +17,4 @@ pub use codec::MAX_UNPACKED_BYTES;
 pub use compaction::{COORDINATORS_STREAM, ROW_HEADER, Subkeys, Thinner, Version};
 pub use partition::{MAX_PARTITIONS, Partition};
 pub use record::{Record, RecordHeaders, Records};
-pub use stored::{StoredBatch, place};
+pub use stored::{Sender, StoredBatch, place};

@@ -11,6 +11,9 @@ use crate::{Batch, Partition};
 
 /// The header that has a listener's link.
 const LINK: &str = "link";
+/// The headers that have a [`Sender`].
+const SCOPED_ID: &str = "producer";
+const RESUMES: &str = "resumes";
 /// A stored first offset beyond this is ignored, so that no writer can use up a partition's offsets at a stroke.
 const MAX_LEAST_OFFSET: i64 = 1 << 62;
 
@@ -21,15 +24,35 @@ pub struct StoredBatch {
     pub batch: Batch,
     /// What its append made the link of the partition's chain, if a listener wrote it.
     pub link: Option<u64>,
+    pub sender: Sender,
+}
+
+/// What a listener knew of an idempotent batch's producer, beyond what the batch says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Sender {
+    /// In a secure cluster, a hash of the client's name and the producer's id. It takes that id's place, which any reader
+    /// can see.
+    pub scoped_id: Option<i64>,
+    /// The partition had forgotten the producer, so the batch says nothing of the sequence numbers before its own.
+    pub resumes: bool,
 }
 
 impl StoredBatch {
+    /// As a native writer or a transaction stores it.
+    pub fn unlinked(partition: Partition, batch: Batch) -> Self {
+        Self { partition, batch, link: None, sender: Sender::default() }
+    }
+
     /// `None` for an event that no client of a topic writes. Every reader passes over it.
     pub fn from_event(event: &Event) -> Option<Self> {
         Some(Self {
             partition: Partition::with_routing_key(event.key())?,
             batch: Batch::parse_padded(event.encoded().slice_ref(event.payload())).ok()?,
             link: event.header(LINK).and_then(|link| link.try_into().ok()).map(u64::from_le_bytes),
+            sender: Sender {
+                scoped_id: event.header(SCOPED_ID).and_then(|id| id.try_into().ok()).map(i64::from_le_bytes),
+                resumes: event.header(RESUMES).is_some(),
+            },
         })
     }
 
@@ -39,11 +62,13 @@ impl StoredBatch {
     }
 
     pub(crate) fn to_event_at(&self, time: Timestamp) -> Result<Event> {
-        let link = self.link.map(u64::to_le_bytes);
-        let header = link.as_ref().map(|link| (LINK, &link[..]));
+        let (link, scoped_id) =
+            (self.link.map(u64::to_le_bytes), self.sender.scoped_id.map(i64::to_le_bytes));
+        let mut headers = Vec::from_iter(link.as_ref().map(|link| (LINK, &link[..])));
+        headers.extend(scoped_id.as_ref().map(|id| (SCOPED_ID, &id[..])));
+        headers.extend(self.sender.resumes.then_some((RESUMES, &[][..])));
         let (key, payload) = (self.partition.routing_key(), self.batch.padded());
-        NewEvent { key, payload: Some(&payload), headers: header.as_slice(), time }
-            .encode_copy(&mut BytesMut::new())
+        NewEvent { key, payload: Some(&payload), headers: &headers, time }.encode_copy(&mut BytesMut::new())
     }
 
     /// Where it begins, if the partition's earlier batches end at `end`.
@@ -63,6 +88,5 @@ pub fn place(event: &Event, partitions: u32) -> Result<Event> {
     let key = Some(event.key()).filter(|key| !key.is_empty());
     let value = (!event.is_tombstone()).then(|| event.payload());
     let batch = Batch::of_one(key, value, event.headers(), (event.time().0 / 1000) as i64);
-    StoredBatch { partition: Partition::for_record_key(event.key(), partitions), batch, link: None }
-        .to_event_at(event.time())
+    StoredBatch::unlinked(Partition::for_record_key(event.key(), partitions), batch).to_event_at(event.time())
 }

@@ -97,21 +97,13 @@ pub struct Session {
     address: Option<IpAddr>,
     /// A later connection has a higher one.
     number: u64,
-    failed_batches: produce::FailedBatches,
     grants: Grants,
 }
 
 impl Session {
     pub fn new(broker: Arc<Broker>, caller: Caller, address: Option<IpAddr>) -> Self {
         let number = broker.connections.fetch_add(1, Relaxed);
-        Self {
-            broker,
-            caller,
-            address,
-            number,
-            failed_batches: Default::default(),
-            grants: Default::default(),
-        }
+        Self { broker, caller, address, number, grants: Default::default() }
     }
 }
 

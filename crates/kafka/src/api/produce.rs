@@ -1,27 +1,27 @@
 //! Produce. A batch is answered once it has been read back from the store, so every `acks` but 0 means "all".
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_model::{Checksum, Right};
-use anabranch_records::{Batch, Partition, Producer};
+use anabranch_model::{Level, Right};
+use anabranch_records::{Batch, Partition};
 use bytes::Bytes;
 use futures::future::{OptionFuture, join};
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
-use kafka_protocol::messages::{ProduceRequest, ProduceResponse, TopicName};
-use parking_lot::Mutex;
+use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
+use ring::digest::{SHA256, digest};
 use tokio::sync::oneshot;
 
 use super::{Pending, Session, wait_of};
+use crate::access::Caller;
 use crate::broker::Broker;
 use crate::failure::{Failure, Outcome, error_fields};
 use crate::partition::Submission;
 use crate::request::{Close, Frame, RequestRoom};
 use crate::topics::Topic;
 use crate::transactions::writer::{TxnBatch, Writes};
-use crate::tuning::{CALL_DEADLINE, PIPELINED_REQUESTS};
+use crate::tuning::CALL_DEADLINE;
 
 /// From this version on, a producer has not told its coordinator of a transaction's partitions.
 const ADDS_PARTITIONS: i16 = 12;
@@ -29,7 +29,6 @@ const ADDS_PARTITIONS: i16 = 12;
 /// One partition's part of a request.
 struct Part {
     index: i32,
-    producer: Option<Producer>,
     /// With the partition's first offset.
     submitted: Outcome<(i64, Submitted)>,
 }
@@ -66,9 +65,8 @@ pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> R
         let mut parts = Vec::new();
         for data in data.partition_data {
             let records = data.records.unwrap_or_default();
-            let producer = Batch::parse(records.clone()).ok().and_then(|batch| batch.producer());
-            let submitted = submit(broker, topic.clone(), data.index, records, &terms, &mut writes).await;
-            parts.push(Part { index: data.index, producer, submitted });
+            let submitted = submit(&session, topic.clone(), data.index, records, &terms, &mut writes).await;
+            parts.push(Part { index: data.index, submitted });
         }
         topics.push((data.name, parts));
     }
@@ -89,7 +87,7 @@ pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> R
         for (name, parts) in topics {
             let mut answers = Vec::new();
             for part in parts {
-                answers.push(answer(&session, &name, part, &mut written, terms.deadline).await);
+                answers.push(answer(&session, part, &mut written, terms.deadline).await);
             }
             responses.push(TopicProduceResponse::default().with_name(name).with_partition_responses(answers));
         }
@@ -106,7 +104,7 @@ pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> R
 }
 
 async fn submit(
-    broker: &Broker,
+    Session { broker, caller, .. }: &Session,
     topic: Outcome<Arc<Topic>>,
     index: i32,
     records: Bytes,
@@ -126,8 +124,9 @@ async fn submit(
         writes.as_mut().ok_or_else(nameless)?.add(TxnBatch { topic, partition, batch })?;
         return Ok((head, Submitted::InTransaction));
     }
+    let scoped_id = scoped_id(broker, caller, &batch);
     let (submission, answered) =
-        Submission::new(batch, terms.deadline, terms.fills_window, terms.room.clone());
+        Submission::new(batch, scoped_id, terms.deadline, terms.fills_window, terms.room.clone());
     broker.partitions.get(&topic, partition).submit(submission);
     Ok((head, Submitted::Plain(answered)))
 }
@@ -157,7 +156,6 @@ async fn require_leader(broker: &Broker, topic: Arc<Topic>, index: i32) -> Outco
 
 async fn answer(
     session: &Session,
-    topic: &TopicName,
     part: Part,
     written: &mut impl Iterator<Item = Outcome<i64>>,
     deadline: Instant,
@@ -172,11 +170,7 @@ async fn answer(
         };
         Ok((answer.unwrap_or_else(|| Err(Failure::in_doubt())), head))
     };
-    let (mut outcome, head) = stored.await.unwrap_or_else(|failure| (Err(failure), -1));
-    if let Some(producer) = part.producer {
-        let key = (producer.id, Checksum::of(topic.as_bytes()).0, part.index);
-        session.failed_batches.note(key, producer.first, &mut outcome);
-    }
+    let (outcome, head) = stored.await.unwrap_or_else(|failure| (Err(failure), -1));
     let (code, message) = error_fields(&outcome);
     PartitionProduceResponse::default()
         .with_index(part.index)
@@ -186,31 +180,10 @@ async fn answer(
         .with_error_message(message)
 }
 
-/// The producers and partitions whose first batch has failed on a connection, in a way that the client retries.
-///
-/// A client that is told that it is unknown starts again under a new epoch. If that were only because its first batch had
-/// failed, which may yet be stored, it could be stored twice. So the batches behind one are told that they are out of order.
-/// No other batch of an unknown producer can be stored, such as one that was numbered for an earlier topic of the same name.
-#[derive(Default)]
-pub struct FailedBatches(Mutex<BTreeSet<(i64, u32, i32)>>);
-
-impl FailedBatches {
-    fn note(&self, key: (i64, u32, i32), first_sequence: i32, outcome: &mut Outcome<i64>) {
-        let mut failed = self.0.lock();
-        match outcome {
-            Err(failure) if failure.code == Code::UnknownProducerId => {
-                if failed.contains(&key) {
-                    *failure = Failure::new(Code::OutOfOrderSequenceNumber, "the batch before it has failed");
-                }
-            }
-            Err(failure) if failure.code.is_retriable() && first_sequence != 0 => {}
-            Err(failure) if failure.code.is_retriable() => {
-                if failed.len() >= 2 * PIPELINED_REQUESTS {
-                    failed.pop_first();
-                }
-                failed.insert(key);
-            }
-            _ => drop(failed.remove(&key)),
-        }
-    }
+/// Anyone who reads a topic sees its producers' ids, and must not be able to use up another's sequence numbers.
+fn scoped_id(broker: &Broker, caller: &Caller, batch: &Batch) -> Option<i64> {
+    // A listener of release 0.4.0 would not find the producer in a checkpoint.
+    let client = caller.name().filter(|_| broker.env.level().is_at_least(Level(4)))?;
+    let hash = digest(&SHA256, &[&batch.producer()?.id.to_le_bytes(), client.as_str().as_bytes()].concat());
+    hash.as_ref().first_chunk().copied().map(i64::from_le_bytes)
 }

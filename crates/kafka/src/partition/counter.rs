@@ -2,7 +2,7 @@
 
 use anabranch_client::{KeyReader, Restarts, Stream};
 use anabranch_model::{EventId, Place, Result, Segment};
-use anabranch_records::{Batch, StoredBatch};
+use anabranch_records::{Batch, Sender, StoredBatch};
 use serde::{Deserialize, Serialize};
 
 /// Pairs a place in a partition with the offset at which all its earlier batches end. It stays true for ever.
@@ -27,6 +27,7 @@ pub struct Counted {
     /// With its first offset filled in.
     pub batch: Batch,
     pub link: Option<u64>,
+    pub sender: Sender,
 }
 
 pub struct Counter {
@@ -59,7 +60,12 @@ impl Counter {
     fn cross_gap(&mut self) -> Option<Counted> {
         let from = Some(self.reached()).filter(|_| self.is_before_gap())?;
         self.offset = self.least_offset();
-        Some(Counted { from, batch: Batch::gap(1).at_offset(self.offset - 1), link: None })
+        Some(Counted {
+            from,
+            batch: Batch::gap(1).at_offset(self.offset - 1),
+            link: None,
+            sender: Sender::default(),
+        })
     }
 
     /// The next batches of one segment, or none if only the place has moved. Safe to cancel.
@@ -75,7 +81,7 @@ impl Counter {
                 Checkpoint { offset: self.offset, place: Place { segment, offset: event.offset, ..place } };
             let batch = stored.batch.at_offset(stored.first_offset_after(self.offset));
             self.offset = batch.end_offset();
-            Some(Counted { from, batch, link: stored.link })
+            Some(Counted { from, batch, link: stored.link, sender: stored.sender })
         };
         let mut counted = Vec::from_iter(self.reader.next().await?.into_iter().filter_map(count));
         counted.extend(self.cross_gap());

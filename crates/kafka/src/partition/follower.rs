@@ -5,19 +5,21 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anabranch_client::{Chain, ChainEnd};
-use anabranch_model::{Error, Offset, Result, Segment, SegmentId};
-use anabranch_platform::{Backoff, Task};
-use futures::future::{BoxFuture, Fuse, FusedFuture, OptionFuture};
+use anabranch_client::Chain;
+use anabranch_model::{Error, Offset, Result, Segment};
+use anabranch_platform::Backoff;
+use futures::future::{BoxFuture, Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use super::counter::{Checkpoint, Counted, Counter};
-use super::log::{Log, distance_bytes};
+use super::log::Log;
 use super::pipeline::Pipeline;
+use super::probe::Prober;
 use super::saved::Saved;
+use super::saver::Saver;
 use super::{Context, Followed};
 use crate::tuning::*;
 
@@ -36,19 +38,10 @@ struct Follower {
     sends_after: u64,
     is_paused: bool,
     backoff: Backoff,
-    probe: Fuse<BoxFuture<'static, (Segment, Result<ChainEnd>)>>,
-    /// The answer to the latest probe, until that much has been counted.
-    target: Option<(SegmentId, ChainEnd)>,
+    prober: Prober,
     flights: FuturesUnordered<Flight>,
     loading: Fuse<BoxFuture<'static, Option<Saved>>>,
-    last_save: Save,
-}
-
-struct Save {
-    end: Checkpoint,
-    at: Instant,
-    bytes: u64,
-    task: Option<Task>,
+    saver: Saver,
 }
 
 pub async fn run(context: Arc<Context>, followed: Arc<Followed>) {
@@ -59,19 +52,19 @@ pub async fn run(context: Arc<Context>, followed: Arc<Followed>) {
     let saved = env.timeout(CHECKPOINTS_PATIENCE, &mut loading).await.flatten();
     let saved = saved.filter(|saved| saved.end.rank() >= head.rank());
     let from = saved.as_ref().map_or(head, |saved| saved.end);
+    let chain = Chain::new(&followed.stream, followed.partition.index() as u16);
     let mut follower = Follower {
-        chain: Chain::new(&followed.stream, followed.partition.index() as u16),
+        prober: Prober::new(chain.clone()),
+        chain,
         counter: followed.counter(from, window_bytes(&context)),
-        pipeline: Pipeline::new(followed.partition),
+        pipeline: Pipeline::new(followed.partition, context.producers.share()),
         last_link_at: None,
         sends_after: 1,
         is_paused: true,
         backoff: Backoff::default(),
-        probe: Fuse::terminated(),
-        target: None,
         flights: FuturesUnordered::new(),
         loading,
-        last_save: Save { end: from, at: env.now(), bytes: 0, task: None },
+        saver: Saver::new(from, env.now()),
         context,
         followed,
     };
@@ -99,7 +92,7 @@ impl Follower {
             let segment = self.counter.reached().place.segment;
             tokio::select! {
                 biased;
-                (segment, end) = &mut self.probe => self.note_probed(segment, end)?,
+                probed = self.prober.await_answer() => probed?,
                 Some((probe, outcomes)) = self.flights.next() => self.note_answered(probe, outcomes)?,
                 saved = &mut self.loading => self.skip_to(saved),
                 counted = self.counter.next() => {
@@ -133,51 +126,31 @@ impl Follower {
             if std::mem::take(&mut self.is_paused) {
                 self.pipeline.send_again();
             }
-            wanted = wanted.max(self.pipeline.admit(reached.offset, state.probes.done, &env).unwrap_or(0));
+            let whole = state.log.head().offset..reached.offset;
+            wanted = wanted.max(self.pipeline.admit(whole, state.probes.done, &env).unwrap_or(0));
             self.send(reached.place.segment, state.probes.begun);
         }
         if state.probes.done == state.probes.begun && wanted > state.probes.done {
             state.probes.begun += 1;
             self.begin_probe(Duration::ZERO);
         }
-        let share_bytes = self.context.share_bytes();
-        state.log.trim_cache(share_bytes);
-        let (least, most) = PRODUCERS_PER_PARTITION;
-        let most = (share_bytes / 2 / MEMORY_BYTES_PER_PRODUCER).clamp(least, most);
-        (0..self.pipeline.producers.trim(most, env.wall_clock()))
-            .for_each(|_| env.count("kafka_producer_evicted"));
-        self.save_if_due(&state.log, now);
-    }
-
-    /// It takes the place of any that is under way.
-    fn begin_probe(&mut self, pause: Duration) {
-        let (chain, segment) = (self.chain.clone(), self.counter.reached().place.segment);
-        let pause = OptionFuture::from((!pause.is_zero()).then(|| self.context.env.sleep(pause)));
-        self.target = None;
-        // No container has the compacted part. It begins again once that has been read.
-        if self.counter.reached().place.is_compacted() {
-            self.probe = Fuse::terminated();
-            return;
+        state.log.trim_cache(self.context.share_bytes());
+        self.pipeline.trim_producers((state.probes.done > 0).then_some(reached.offset), now, &env);
+        if self.loading.is_terminated() {
+            self.saver.save_if_due(&followed, &state.log, &self.pipeline.producers, now);
         }
-        self.probe =
-            pause.then(move |_| async move { (segment, chain.end_in(segment).await) }).boxed().fuse();
     }
 
-    fn note_probed(&mut self, segment: Segment, end: Result<ChainEnd>) -> Result<()> {
-        // The reader will find out whether the segment has been forgotten, or the topic deleted.
-        let forgotten = ChainEnd { link: 0, length: Offset(0), is_sealed: true };
-        let end = end
-            .or_else(|error| if matches!(error, Error::NotFound(_)) { Ok(forgotten) } else { Err(error) })?;
-        self.target = Some((segment.id, end));
-        Ok(())
+    fn begin_probe(&mut self, pause: Duration) {
+        self.prober.begin(self.counter.reached().place, pause, &self.context.env);
     }
 
     /// Once all that the probe found has been counted, gives whether that was the end. If not, the segment was sealed.
     fn reach_target(&mut self, Checkpoint { place, .. }: Checkpoint) -> Option<bool> {
-        let (segment, end) = self.target.take_if(|(segment, end)| {
-            let is_counted = place.offset >= end.length && !self.counter.is_before_gap();
-            place.segment.id > *segment || (!end.is_sealed && is_counted)
-        })?;
+        if self.counter.is_before_gap() {
+            return None;
+        }
+        let (segment, end) = self.prober.take_if_counted(place)?;
         // The batch that set the container's link may have expired, or the container may have been restored without one.
         if place.segment.id == segment && self.last_link_at < Some(end.length) {
             self.pipeline.set_link(end.link, &self.context.env);
@@ -202,7 +175,7 @@ impl Follower {
             self.pipeline.begin_segment();
             self.last_link_at = None;
             (self.sends_after, self.is_paused) = (state.probes.begun + 1, true);
-            if state.probes.begun > state.probes.done && self.probe.is_terminated() && self.target.is_none() {
+            if state.probes.begun > state.probes.done && self.prober.is_idle() {
                 self.begin_probe(Duration::ZERO);
             }
         }
@@ -258,26 +231,7 @@ impl Follower {
         let log = &mut self.followed.state.lock().log;
         let head = std::mem::replace(log, Log::resumed(stretches, end)).head();
         log.drop_before(head);
-        (self.pipeline.producers, self.last_link_at, self.last_save.end) = (producers, None, end);
-    }
-
-    fn save_if_due(&mut self, log: &Log, now: Instant) {
-        let Save { end, at, bytes, task } = &mut self.last_save;
-        let is_due = distance_bytes(*end, log.end) >= CHECKPOINT_BYTES.max(*bytes * GROWTH_PER_SAVED_BYTE)
-            && now >= *at + SHORTEST_SAVE_INTERVAL
-            && !log.end.place.is_compacted()
-            && self.loading.is_terminated();
-        if !is_due || task.as_mut().is_some_and(|task| task.now_or_never().is_none()) {
-            return;
-        }
-        let (context, followed) = (self.context.clone(), self.followed.clone());
-        let saved = context.saved.encode(&followed.stream, log, &self.pipeline.producers);
-        (*end, *at, *bytes) = (log.end, now, saved.len() as u64);
-        *task = Some(self.context.env.spawn(async move {
-            match context.saved.save(followed.stream.name(), followed.partition, saved).await {
-                Ok(()) => context.env.count("kafka_checkpoints_saved"),
-                Err(error) => tracing::warn!(%error, "cannot save a partition's checkpoints"),
-            }
-        }));
+        (self.pipeline.producers, self.last_link_at) = (producers, None);
+        self.saver = Saver::new(end, self.context.env.now());
     }
 }

@@ -4,8 +4,12 @@ mod counter;
 mod follower;
 mod log;
 mod pipeline;
+mod probe;
+mod producer_pool;
 mod producers;
+mod resuming;
 mod saved;
+mod saver;
 mod scan;
 
 use std::collections::BTreeMap;
@@ -26,6 +30,7 @@ pub use self::counter::Checkpoint;
 use self::counter::Counter;
 use self::log::Log;
 pub use self::pipeline::Submission;
+use self::producer_pool::ProducerPool;
 pub use self::producers::records_between;
 pub use self::saved::CHECKPOINTS_STREAM;
 #[cfg(test)]
@@ -54,13 +59,14 @@ struct Context {
     saved: SavedCounts,
     topics: Arc<Topics>,
     kept_scans: Pool,
+    producers: Arc<ProducerPool>,
     bulk: BulkTurns,
     memory_bytes: usize,
     partitions: AtomicUsize,
 }
 
 impl Context {
-    /// What one partition may have for its latest batches. It has half as much for its subscription, and for its producers.
+    /// What one partition may have for its latest batches. It has half as much for its subscription.
     fn share_bytes(&self) -> usize {
         self.memory_bytes / 4 / self.partitions.load(Relaxed).max(1)
     }
@@ -100,8 +106,17 @@ impl Partitions {
     pub fn new(env: &Env, client: &Client, topics: Arc<Topics>, memory_bytes: usize) -> Self {
         let (saved, partitions) = (SavedCounts::new(client), AtomicUsize::new(0));
         let (kept_scans, bulk) = (Pool::new(memory_bytes / 8), BulkTurns::new(env));
-        let context =
-            Arc::new(Context { env: env.clone(), saved, topics, kept_scans, bulk, memory_bytes, partitions });
+        let producers = ProducerPool::new(memory_bytes / 8 / MEMORY_BYTES_PER_PRODUCER);
+        let context = Arc::new(Context {
+            env: env.clone(),
+            saved,
+            topics,
+            kept_scans,
+            producers,
+            bulk,
+            memory_bytes,
+            partitions,
+        });
         Self { context, entries: Mutex::default() }
     }
 

@@ -13,16 +13,19 @@
 //! | a native writer's batch, which has no link | They are not affected. |
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Instant;
 
 use anabranch_client::ChainedEvent;
 use anabranch_platform::Env;
-use anabranch_records::{Batch, Partition, Producer, StoredBatch};
+use anabranch_records::{Batch, Partition, Producer, Sender, StoredBatch};
 use kafka_protocol::ResponseError as Code;
 use tokio::sync::oneshot;
 
 use super::counter::Counted;
+use super::producer_pool::Share;
 use super::producers::{Producers, Verdict};
+use super::resuming::Resuming;
 use crate::failure::{Failure, Outcome};
 use crate::request::RequestRoom;
 use crate::tuning::{MAX_SENT_BATCHES, MAX_SENT_BYTES};
@@ -30,6 +33,8 @@ use crate::tuning::{MAX_SENT_BATCHES, MAX_SENT_BYTES};
 /// A batch that a producer wants stored. If it is dropped unanswered, the outcome is unknown.
 pub struct Submission {
     batch: Batch,
+    /// See [`Sender::scoped_id`].
+    scoped_id: Option<i64>,
     /// It is not sent after this.
     deadline: Instant,
     /// Its producer can send no more until it has an answer.
@@ -44,12 +49,13 @@ impl Submission {
     /// The answer is its first offset.
     pub fn new(
         batch: Batch,
+        scoped_id: Option<i64>,
         deadline: Instant,
         fills_window: bool,
         room: RequestRoom,
     ) -> (Self, oneshot::Receiver<Outcome<i64>>) {
         let (answer, answered) = oneshot::channel();
-        (Self { batch, deadline, fills_window, probe: 0, answer, _room: room }, answered)
+        (Self { batch, scoped_id, deadline, fills_window, probe: 0, answer, _room: room }, answered)
     }
 
     pub(super) fn finish(self, outcome: Outcome<i64>) {
@@ -60,15 +66,25 @@ impl Submission {
 struct Sent {
     append: ChainedEvent,
     producer: Option<Producer>,
+    scoped_id: Option<i64>,
     /// Where it ends, unless a native writer comes between.
     end_offset: i64,
     /// The batch, and any repeats of it that have come meanwhile.
     submissions: Vec<Submission>,
 }
 
+impl Sent {
+    fn is_from(&self, producer: Option<Producer>, scoped_id: Option<i64>) -> bool {
+        self.producer.zip(producer).is_some_and(|(own, other)| own.id == other.id)
+            && self.scoped_id.zip(scoped_id).is_none_or(|(own, other)| own == other)
+    }
+}
+
 pub struct Pipeline {
     partition: Partition,
     pub producers: Producers,
+    resuming: Resuming,
+    share: Share,
     /// The chain's, as far as the segment has been counted.
     link: u64,
     waiting: VecDeque<Submission>,
@@ -80,9 +96,16 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn new(partition: Partition) -> Self {
-        let (producers, waiting, sent) = Default::default();
-        Self { partition, producers, link: 0, waiting, sent, sent_bytes: 0, due: 0 }
+    pub fn new(partition: Partition, share: Share) -> Self {
+        let (producers, resuming, waiting, sent) = Default::default();
+        Self { partition, producers, resuming, share, link: 0, waiting, sent, sent_bytes: 0, due: 0 }
+    }
+
+    /// `true_end` is `None` until the partition has once been counted to its end.
+    pub fn trim_producers(&mut self, true_end: Option<i64>, now: Instant, env: &Env) {
+        true_end.into_iter().for_each(|offset| self.share.note_end(offset, now));
+        self.resuming.clear_if_old(now);
+        self.share.trim(&mut self.producers, self.resuming.len(), env);
     }
 
     pub fn add(&mut self, submissions: impl IntoIterator<Item = Submission>, now: Instant) {
@@ -90,10 +113,11 @@ impl Pipeline {
         while self.waiting.pop_front_if(|submission| submission.deadline <= now).is_some() {}
     }
 
-    pub fn note_counted(&mut self, Counted { batch, link, .. }: &Counted, env: &Env) {
+    pub fn note_counted(&mut self, Counted { batch, link, sender, .. }: &Counted, env: &Env) {
         let Some(link) = *link else { return };
         if let Some(producer) = batch.producer() {
-            self.producers.note(producer, batch.first_offset(), env.wall_clock());
+            self.producers.note(producer, *sender, batch.first_offset(), env.wall_clock());
+            self.resuming.note_counted(producer, *sender);
         }
         if let Some(sent) = self.sent.pop_front_if(|sent| sent.append.link == link) {
             self.sent_bytes -= sent.append.event.encoded().len();
@@ -124,23 +148,41 @@ impl Pipeline {
     }
 
     /// Judges what is waiting, in order. Gives the number of a probe, if the next can only be refused after that.
-    pub fn admit(&mut self, end_offset: i64, probes_done: u64, env: &Env) -> Option<u64> {
+    ///
+    /// The partition has every batch that was stored within `whole`, and goes on at its end.
+    pub fn admit(&mut self, whole: Range<i64>, probes_done: u64, env: &Env) -> Option<u64> {
         while self.sent.len() < MAX_SENT_BATCHES
             && self.sent_bytes < MAX_SENT_BYTES
             && let Some(submission) = self.waiting.pop_front()
         {
-            let producer = submission.batch.producer();
-            let mut own = self
-                .sent
-                .iter_mut()
-                .filter(|it| it.producer.zip(producer).is_some_and(|(a, b)| a.id == b.id));
+            let (producer, scoped_id) = (submission.batch.producer(), submission.scoped_id);
+            let mut own = self.sent.iter_mut().filter(|it| it.is_from(producer, scoped_id));
             let mut last_sent = None;
             if let Some(same) = own.find(|it| *last_sent.insert(it.producer) == producer) {
                 same.submissions.push(submission);
                 continue;
             }
-            match producer.map_or(Verdict::Store, |it| self.producers.judge(it, last_sent.flatten())) {
-                Verdict::Store => self.send(submission, end_offset, env),
+            let sender = Sender { scoped_id, resumes: false };
+            let Some(producer) = producer else {
+                self.send(submission, sender, whole.end, env);
+                continue;
+            };
+            match self.producers.judge(producer, sender, last_sent.flatten(), whole.start) {
+                Verdict::Store => self.send(submission, sender, whole.end, env),
+                Verdict::Begin | Verdict::Resume if !self.has_room_for(producer, sender) => {
+                    env.count("kafka_producer_waits_for_room");
+                    submission.finish(Err(send_again("the partition has too many recent producers")));
+                }
+                Verdict::Begin => self.send(submission, sender, whole.end, env),
+                Verdict::Resume if self.resuming.has_come_again(producer, sender) => {
+                    env.count("kafka_producer_resumed");
+                    self.send(submission, Sender { resumes: true, ..sender }, whole.end, env);
+                }
+                Verdict::Resume if submission.probe <= probes_done => {
+                    self.resuming.note_turned_away(producer, sender, env.now());
+                    submission
+                        .finish(Err(send_again("the partition knows no earlier batch of this producer")));
+                }
                 Verdict::StoredAt(offset) => {
                     env.count("kafka_batch_repeated");
                     submission.finish(Ok(offset));
@@ -150,7 +192,7 @@ impl Pipeline {
                 Verdict::Refuse(failure) if submission.probe <= probes_done => {
                     submission.finish(Err(failure))
                 }
-                Verdict::Refuse(_) => {
+                Verdict::Resume | Verdict::Refuse(_) => {
                     self.waiting.push_front(submission);
                     return self.waiting.front().map(|submission| submission.probe);
                 }
@@ -159,16 +201,21 @@ impl Pipeline {
         None
     }
 
-    fn send(&mut self, submission: Submission, end_offset: i64, env: &Env) {
+    fn has_room_for(&mut self, producer: Producer, sender: Sender) -> bool {
+        self.resuming.has(producer, sender) || self.share.has_room(self.producers.len() + self.resuming.len())
+    }
+
+    fn send(&mut self, submission: Submission, sender: Sender, end_offset: i64, env: &Env) {
         let last = self.sent.back();
         let previous = last.map_or(self.link, |it| it.append.link);
         let batch = submission.batch.at_offset(last.map_or(end_offset, |it| it.end_offset.max(end_offset)));
         let (producer, end_offset, link) = (batch.producer(), batch.end_offset(), env.random().max(1));
-        match (StoredBatch { partition: self.partition, batch, link: Some(link) }).to_event() {
+        match (StoredBatch { partition: self.partition, batch, link: Some(link), sender }).to_event() {
             Ok(event) => {
                 (self.sent_bytes, self.due) = (self.sent_bytes + event.encoded().len(), self.due + 1);
                 let append = ChainedEvent { previous, link, event, is_urgent: submission.fills_window };
-                self.sent.push_back(Sent { append, producer, end_offset, submissions: vec![submission] });
+                let (scoped_id, submissions) = (sender.scoped_id, vec![submission]);
+                self.sent.push_back(Sent { append, producer, scoped_id, end_offset, submissions });
             }
             Err(error) => submission.finish(Err(error.into())),
         }
@@ -194,4 +241,9 @@ impl Pipeline {
     pub fn fail(self, failure: &Failure) {
         self.waiting.into_iter().for_each(|submission| submission.finish(Err(failure.clone())));
     }
+}
+
+/// Every client retries this, under the same epoch and at the same broker.
+fn send_again(why: &str) -> Failure {
+    Failure::new(Code::NotEnoughReplicas, format!("{why}; send the batch again"))
 }

@@ -2,20 +2,24 @@
 //!
 //! | the batch | the verdict |
 //! | --- | --- |
-//! | follows the producer's last, or begins at 0 in a new epoch or for a new producer | store it |
+//! | follows the producer's last, or begins at 0 in a new epoch or for an unknown producer | store it |
 //! | is one of the producer's last five | it is stored already, at this offset |
-//! | lies further back in the same epoch | it is stored already, at an offset that is no longer known |
+//! | lies further back among those that are known to be stored | it is stored already, at an offset that is no longer known |
+//! | begins elsewhere, and the producer is unknown or its later batches may be gone | ask for it again, and then store it |
 //! | has an older epoch, or leaves a gap | refuse it |
+//!
+//! No producer is told that it is unknown. It would stop for good, or begin a new epoch in all its partitions, and send
+//! under that what may be stored already.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::Timestamp;
-use anabranch_records::Producer;
+use anabranch_records::{Producer, Sender};
 use kafka_protocol::ResponseError as Code;
 use serde::{Deserialize, Serialize};
 
 use crate::failure::Failure;
-use crate::tuning::{PRODUCER_WINDOW, PRODUCERS_KEPT_FOR};
+use crate::tuning::PRODUCER_WINDOW;
 
 /// Sequence numbers go round, so one that is further back than this is taken to be ahead.
 const HALF_A_ROUND: u32 = 1 << 30;
@@ -23,6 +27,10 @@ const HALF_A_ROUND: u32 = 1 << 30;
 #[derive(Debug)]
 pub enum Verdict {
     Store,
+    /// Store it as the producer's first, if there is room for another.
+    Begin,
+    /// The same, once it is sure that the producer has no earlier batch to send. See [`super::resuming`].
+    Resume,
     StoredAt(i64),
     StoredLongAgo,
     /// It holds only if nothing has been stored that is yet to be counted.
@@ -57,54 +65,67 @@ struct Stored {
 }
 
 impl Producers {
-    /// `sent` is the producer's last batch that is on its way to the store, if any.
-    pub fn judge(&self, batch: Producer, sent: Option<Producer>) -> Verdict {
-        let history = self.histories.get(&batch.id);
+    /// `sent` is the producer's last batch that is on its way to the store, if any. Batches before `whole_from` may be gone.
+    pub fn judge(&self, batch: Producer, sender: Sender, sent: Option<Producer>, whole_from: i64) -> Verdict {
+        let history = self.history(batch, sender);
         let refuse = |code, why: &str| Verdict::Refuse(Failure::new(code, why));
         let last = sent.map(|it| (it.epoch, it.last)).or(history.map(|it| (it.epoch, it.latest.last)));
+        let is_last_known = sent.is_some() || history.is_some_and(|it| it.latest.offset >= whole_from);
         match last {
             Some((epoch, _)) if batch.epoch < epoch => {
                 refuse(Code::InvalidProducerEpoch, "the producer has since begun a later epoch")
             }
             Some((epoch, last)) if batch.epoch == epoch && steps(last, batch.first) == 1 => Verdict::Store,
-            _ if batch.first == 0 && last.is_none_or(|(epoch, _)| epoch < batch.epoch) => Verdict::Store,
-            None => refuse(Code::UnknownProducerId, "the partition knows no earlier batch of this producer"),
-            Some(_) => history.and_then(|history| history.find(batch)).unwrap_or_else(|| {
-                refuse(Code::OutOfOrderSequenceNumber, "the batch does not follow the producer's last")
+            Some((epoch, _)) if batch.first == 0 && epoch < batch.epoch => Verdict::Store,
+            None if batch.first == 0 => Verdict::Begin,
+            _ => history.and_then(|history| history.find(batch)).unwrap_or_else(|| match is_last_known {
+                true => {
+                    refuse(Code::OutOfOrderSequenceNumber, "the batch does not follow the producer's last")
+                }
+                false => Verdict::Resume,
             }),
         }
     }
 
-    /// For a batch that has been counted.
-    pub fn note(&mut self, batch: Producer, offset: i64, now: Timestamp) {
-        let latest = Stored { first: batch.first, last: batch.last, offset };
-        let (records, earlier) = (steps(batch.first, batch.last) + 1, Vec::new());
-        // It began at 0, even if compaction or retention has taken its earlier batches.
-        let known = records.max(batch.last as u32 + 1);
-        let mut history = History { epoch: batch.epoch, latest, earlier, records: known, counted_at: now };
-        if let Some(before) = self.histories.remove(&batch.id) {
-            self.by_age.remove(&(before.latest.offset, batch.id));
-            if before.epoch == batch.epoch && steps(before.latest.last, batch.first) == 1 {
-                history.records = records.saturating_add(before.records);
-                history.earlier = before.earlier;
-                history.earlier.drain(..history.earlier.len().saturating_sub(PRODUCER_WINDOW - 2));
-                history.earlier.push(before.latest);
-            }
-        }
-        self.histories.insert(batch.id, history);
-        self.by_age.insert((offset, batch.id));
+    /// A batch that was stored without a scoped id may be any client's.
+    fn history(&self, batch: Producer, sender: Sender) -> Option<&History> {
+        let ids = sender.scoped_id.into_iter().chain([batch.id]);
+        ids.filter_map(|id| self.histories.get(&id)).max_by_key(|it| it.latest.offset)
     }
 
-    /// Forgets those that have been silent for longest. Gives how many went before their time.
-    pub fn trim(&mut self, most: usize, now: Timestamp) -> usize {
-        let surplus = self.histories.len().saturating_sub(most);
-        while let Some(&(_, id)) = self.by_age.first()
-            && (self.histories.len() > most || now.since(self.histories[&id].counted_at) > PRODUCERS_KEPT_FOR)
+    /// For a batch that has been counted.
+    pub fn note(&mut self, batch: Producer, sender: Sender, offset: i64, now: Timestamp) {
+        let id = sender.scoped_id.unwrap_or(batch.id);
+        let latest = Stored { first: batch.first, last: batch.last, offset };
+        let (records, earlier) = (steps(batch.first, batch.last) + 1, Vec::new());
+        // Unless it says otherwise it follows the one before, even if compaction or retention has taken that.
+        let known = if sender.resumes { records } else { records.max(batch.last as u32 + 1) };
+        let mut history = History { epoch: batch.epoch, latest, earlier, records: known, counted_at: now };
+        if let Some(before) = self.history(batch, sender)
+            && before.epoch == batch.epoch
+            && steps(before.latest.last, batch.first) == 1
         {
-            self.by_age.pop_first();
-            self.histories.remove(&id);
+            history.records = records.saturating_add(before.records);
+            let kept = &before.earlier[before.earlier.len().saturating_sub(PRODUCER_WINDOW - 2)..];
+            history.earlier = [kept, &[before.latest]].concat();
         }
-        surplus
+        if let Some(before) = self.histories.insert(id, history) {
+            self.by_age.remove(&(before.latest.offset, id));
+        }
+        self.by_age.insert((offset, id));
+    }
+
+    pub fn len(&self) -> usize {
+        self.histories.len()
+    }
+
+    /// Of the one that has been silent for longest: its last batch's offset, and when that was counted.
+    pub fn oldest(&self) -> Option<(i64, Timestamp)> {
+        self.by_age.first().map(|(offset, id)| (*offset, self.histories[id].counted_at))
+    }
+
+    pub fn forget_oldest(&mut self) {
+        self.by_age.pop_first().and_then(|(_, id)| self.histories.remove(&id));
     }
 }
 
@@ -113,7 +134,10 @@ impl History {
         let mut kept = self.earlier.iter().chain([&self.latest]);
         let exact = kept.find(|it| (it.first, it.last) == (batch.first, batch.last));
         let behind = steps(batch.first, self.latest.last);
-        let is_stored = behind < self.records.min(HALF_A_ROUND) && steps(batch.first, batch.last) <= behind;
+        // One that overlaps those that are kept, and is none of them, has other records.
+        let before_kept = records_between(batch.first, self.earlier.first().unwrap_or(&self.latest).first);
+        let is_stored =
+            behind < self.records.min(HALF_A_ROUND) && Some(steps(batch.first, batch.last)) < before_kept;
         let verdict =
             exact.map(|it| Verdict::StoredAt(it.offset)).or(is_stored.then_some(Verdict::StoredLongAgo));
         verdict.filter(|_| batch.epoch == self.epoch)
@@ -152,7 +176,7 @@ mod tests {
     }
 
     fn verdict(producers: &Producers, batch: Producer) -> String {
-        match producers.judge(batch, None) {
+        match producers.judge(batch, Sender::default(), None, 0) {
             Verdict::Refuse(failure) => format!("{:?}", failure.code),
             other => format!("{other:?}"),
         }
@@ -161,15 +185,18 @@ mod tests {
     #[test]
     fn a_batch_is_judged_by_its_producers_last_ones() {
         let mut producers = Producers::default();
-        assert_eq!(verdict(&producers, batch(1, 0, 9)), "Store");
-        assert_eq!(verdict(&producers, batch(1, 10, 19)), "UnknownProducerId");
-        (0..7).for_each(|it| producers.note(batch(1, 10 * it, 10 * it + 9), (100 * it).into(), Timestamp(0)));
+        assert_eq!(verdict(&producers, batch(1, 0, 9)), "Begin");
+        assert_eq!(verdict(&producers, batch(1, 10, 19)), "Resume");
+        (0..7).for_each(|it| {
+            producers.note(batch(1, 10 * it, 10 * it + 9), Sender::default(), (100 * it).into(), Timestamp(0))
+        });
         for (batch, expected) in [
             (batch(1, 70, 70), "Store"),
             (batch(2, 0, 0), "Store"),
             (batch(1, 60, 69), "StoredAt(600)"),
             (batch(1, 20, 29), "StoredAt(200)"),
             (batch(1, 0, 9), "StoredLongAgo"),
+            (batch(1, 60, 64), "OutOfOrderSequenceNumber"),
             (batch(1, 60, 70), "OutOfOrderSequenceNumber"),
             (batch(1, 71, 71), "OutOfOrderSequenceNumber"),
             (batch(1, i32::MAX, i32::MAX), "OutOfOrderSequenceNumber"),
@@ -183,21 +210,37 @@ mod tests {
     #[test]
     fn sequence_numbers_go_round() {
         let mut producers = Producers::default();
-        producers.note(batch(0, i32::MAX - 1, i32::MAX), 5, Timestamp(0));
+        producers.note(batch(0, i32::MAX - 1, i32::MAX), Sender::default(), 5, Timestamp(0));
         assert_eq!(verdict(&producers, batch(0, 0, 3)), "Store");
-        producers.note(batch(0, 0, 3), 7, Timestamp(0));
+        producers.note(batch(0, 0, 3), Sender::default(), 7, Timestamp(0));
         assert_eq!(verdict(&producers, batch(0, i32::MAX - 1, i32::MAX)), "StoredAt(5)");
     }
 
     #[test]
-    fn the_producers_that_have_been_silent_for_longest_are_forgotten() {
+    fn nothing_before_a_resumed_producers_first_batch_is_called_stored() {
         let mut producers = Producers::default();
-        for (offset, (id, first)) in (0..).zip([(1, 0), (2, 0), (3, 0), (1, 1)]) {
-            producers.note(Producer { id, epoch: 0, first, last: first }, offset, Timestamp(offset as u64));
-        }
-        assert_eq!(producers.trim(2, Timestamp(0)), 1);
-        assert!(producers.histories.keys().eq(&[1, 3]));
-        assert_eq!(producers.trim(2, Timestamp(3) + PRODUCERS_KEPT_FOR), 0);
-        assert!(producers.histories.keys().eq(&[1]));
+        producers.note(batch(0, 10, 19), Sender { resumes: true, ..Sender::default() }, 0, Timestamp(0));
+        producers.note(batch(0, 20, 29), Sender::default(), 10, Timestamp(0));
+        assert_eq!(verdict(&producers, batch(0, 10, 19)), "StoredAt(0)");
+        assert_eq!(verdict(&producers, batch(0, 0, 9)), "OutOfOrderSequenceNumber");
+    }
+
+    #[test]
+    fn a_producer_whose_later_batches_may_be_gone_resumes() {
+        let mut producers = Producers::default();
+        producers.note(batch(0, 0, 9), Sender::default(), 5, Timestamp(0));
+        let judge = |batch| producers.judge(batch, Sender::default(), None, 15);
+        assert!(matches!(judge(batch(0, 0, 9)), Verdict::StoredAt(5)));
+        assert!(matches!(judge(batch(0, 20, 29)), Verdict::Resume));
+    }
+
+    #[test]
+    fn a_client_goes_on_from_an_unscoped_batch_and_no_other_client_moves_it() {
+        let mut producers = Producers::default();
+        let [own, other] = [1, 2].map(|id| Sender { scoped_id: Some(id), resumes: false });
+        producers.note(batch(0, 0, 9), Sender::default(), 0, Timestamp(0));
+        producers.note(batch(0, 10, 99), other, 10, Timestamp(0));
+        assert!(matches!(producers.judge(batch(0, 0, 9), own, None, 0), Verdict::StoredAt(0)));
+        assert!(matches!(producers.judge(batch(0, 10, 19), own, None, 0), Verdict::Store));
     }
 }

@@ -179,7 +179,7 @@ impl Writes {
         let (batch, link) =
             (batch.at_offset(grant.least_offset + before as i64), before + batch.offsets() as u64);
         let least_offset = batch.first_offset();
-        let event = StoredBatch { partition: *partition, batch, link: None }.to_event()?;
+        let event = StoredBatch::unlinked(*partition, batch).to_event()?;
         let chain = Chain::new(&topic.stream, partition.index() as u16).in_transaction(grant.txn);
         let answer = chain.extend(grant.segment, (before, link), self.is_urgent, &[event]).boxed();
         Ok(Flight { txn: grant.txn, least_offset, link, answer })

@@ -85,9 +85,9 @@ fn a_leader_with_an_old_view_does_not_add_a_deleted_topic_to_a_transaction() {
     });
 }
 
-/// Clients then begin a new epoch. To librdkafka, a batch that is out of order is fatal.
+/// To librdkafka, a batch that is out of order is fatal.
 #[test]
-fn an_idempotent_producer_is_unknown_to_a_topic_that_has_been_made_again() {
+fn an_idempotent_producer_goes_on_in_a_topic_that_has_been_made_again() {
     World::run(1, |world| async move {
         let site = Site::tuned(&world, Tuning { hosts: 1, ..Default::default() }, 4).await;
         let mut leader = site.connect_to_leader(0).await;
@@ -95,6 +95,7 @@ fn an_idempotent_producer_is_unknown_to_a_topic_that_has_been_made_again() {
         site.topic.delete().await.unwrap();
         assert_eq!(leader.produce(TOPIC, 0, numbered(7, 1..2)).await.unwrap(), Err(UnknownTopicOrPartition));
         site.rig.client.create_topic(TOPIC, 4, None, Default::default()).await.unwrap();
-        assert_eq!(leader.produce(TOPIC, 0, numbered(7, 1..2)).await.unwrap(), Err(UnknownProducerId));
+        assert_eq!(leader.produce(TOPIC, 0, numbered(7, 1..2)).await.unwrap(), Err(NotEnoughReplicas));
+        assert_eq!(leader.produce(TOPIC, 0, numbered(7, 1..2)).await.unwrap(), Ok(0));
     });
 }

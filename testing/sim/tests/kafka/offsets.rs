@@ -163,7 +163,9 @@ fn a_sealed_segment_takes_not_even_a_chains_first_append() {
         let (site, partition) = (Site::start(&world, 1).await, Partition::new(0, 1).unwrap());
         let (chain, segment) = (Chain::new(&site.topic, 0), site.topic.known_map().segments[0]);
         site.scale(2).await;
-        let event = StoredBatch { partition, batch: Batch::gap(1), link: Some(1) }.to_event().unwrap();
+        let event = StoredBatch { link: Some(1), ..StoredBatch::unlinked(partition, Batch::gap(1)) }
+            .to_event()
+            .unwrap();
         assert_eq!(
             chain.append(segment, vec![ChainedEvent { previous: 0, link: 1, is_urgent: false, event }]).await,
             [Ok(false)]
@@ -211,7 +213,9 @@ fn offsets_without_records_at_the_end_are_served_as_an_empty_batch() {
         let (site, partition) = (Site::start(&world, 1).await, Partition::new(0, 1).unwrap());
         site.produce(0, &[numbered(7, 0..2)]).await;
         let (chain, segment) = (Chain::new(&site.topic, 0), site.topic.known_map().segments[0]);
-        let event = StoredBatch { partition, batch: Batch::gap(100), link: Some(1) }.to_event().unwrap();
+        let event = StoredBatch { link: Some(1), ..StoredBatch::unlinked(partition, Batch::gap(100)) }
+            .to_event()
+            .unwrap();
         let previous = chain.end_in(segment).await.unwrap().link;
         assert_eq!(
             chain.append(segment, vec![ChainedEvent { previous, link: 1, is_urgent: false, event }]).await,

@@ -8,7 +8,7 @@ use anabranch_world::World;
 use futures::future::join_all;
 use kafka_protocol::ResponseError::*;
 
-use super::site::{Site, TOPIC, numbered, sole_producers, value};
+use super::site::{LITTLE_MEMORY, Site, TOPIC, numbered, sole_producers, value};
 use crate::rig::SECOND;
 
 #[test]
@@ -42,7 +42,7 @@ fn a_batch_out_of_turn_is_refused_and_stores_nothing() {
         let site = Site::start(&world, 1).await;
         let mut leader = site.connect_to_leader(0).await;
         for (sequence, expected) in [
-            ((7, 0, 3), Err(UnknownProducerId)),
+            ((7, 0, 3), Err(NotEnoughReplicas)),
             ((7, 0, 0), Ok(0)),
             ((7, 0, 2), Err(OutOfOrderSequenceNumber)),
             ((7, 1, 1), Err(OutOfOrderSequenceNumber)),
@@ -57,15 +57,53 @@ fn a_batch_out_of_turn_is_refused_and_stores_nothing() {
     });
 }
 
-/// Told that it is unknown, a client would begin a new epoch, and send its first batch again under that.
 #[test]
-fn the_batches_behind_a_first_that_has_failed_are_out_of_order_and_not_unknown() {
+fn the_batches_behind_a_first_that_has_failed_are_not_stored_ahead_of_it() {
     World::run(1, |world| async move {
         let site = Site::start(&world, 1).await;
         let (mut leader, mut damaged) = (site.connect_to_leader(0).await, numbered(7, 0..1).to_vec());
         *damaged.last_mut().unwrap() ^= 1;
         assert_eq!(leader.produce(TOPIC, 0, damaged.into()).await.unwrap(), Err(CorruptMessage));
-        assert_eq!(leader.produce(TOPIC, 0, numbered(7, 1..2)).await.unwrap(), Err(OutOfOrderSequenceNumber));
+        let batches = [0, 1, 2].map(|it| numbered(7, it..it + 1));
+        for later in &batches[1..] {
+            assert_eq!(leader.produce(TOPIC, 0, later.clone()).await.unwrap(), Err(NotEnoughReplicas));
+        }
+        assert_eq!(site.produce(0, &batches).await, [0, 1, 2]);
+        assert_eq!(site.agreed(0).await, sole_producers(7, 3));
+    });
+}
+
+#[test]
+fn a_forgotten_producer_goes_on_from_its_oldest_batch_and_no_earlier_one_is_called_stored() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 1).await;
+        let (mut leader, batches) =
+            (site.connect_to_leader(0).await, [50, 51].map(|it| numbered(7, it..it + 1)));
+        // The first has gone to another listener, and its client now sends both again.
+        assert_eq!(leader.produce(TOPIC, 0, batches[1].clone()).await.unwrap(), Err(NotEnoughReplicas));
+        for batch in &batches {
+            assert_eq!(leader.produce(TOPIC, 0, batch.clone()).await.unwrap(), Err(NotEnoughReplicas));
+        }
+        assert_eq!(site.produce(0, &batches).await, [0, 1]);
+        let mut next = site.connect(&site.add_twin("twin", &site.leader(0).await).1).await;
+        assert_eq!(next.produce(TOPIC, 0, batches[0].clone()).await.unwrap(), Ok(0));
+        assert_eq!(next.produce(TOPIC, 0, numbered(7, 49..50)).await.unwrap(), Err(OutOfOrderSequenceNumber));
+        assert_eq!(site.agreed(0).await, [(0, value(7, 50)), (1, value(7, 51))]);
+    });
+}
+
+#[test]
+fn a_busy_partition_among_many_quiet_ones_remembers_every_producer_that_can_retry() {
+    World::run(1, |world| async move {
+        let tuning = Tuning { hosts: 1, kafka_memory_bytes: Some(LITTLE_MEMORY), ..Tuning::default() };
+        let site = Site::tuned(&world, tuning, 40).await;
+        let mut leader = site.connect_to_leader(0).await;
+        for partition in 0..40 {
+            leader.offset_at(TOPIC, partition, -1).await.unwrap().unwrap();
+        }
+        for producer in (0..200).chain([0]) {
+            assert_eq!(leader.produce(TOPIC, 0, numbered(producer, 0..1)).await.unwrap(), Ok(producer));
+        }
     });
 }
 

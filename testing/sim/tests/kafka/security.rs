@@ -86,6 +86,21 @@ fn nothing_is_served_before_a_good_token_or_after_it_is_revoked() {
 }
 
 #[test]
+fn a_client_cannot_use_up_the_sequence_numbers_of_anothers_producer() {
+    World::run(1, |world| async move {
+        let site = secure_site(&world).await;
+        let mut own = site.bearer(&site.token("tills", &[(Right::Write, "")]).await).await.unwrap();
+        let mut other = site.bearer(&site.token("other", &[(Right::Write, "")]).await).await.unwrap();
+        assert_eq!(own.produce(TOPIC, 0, numbered(7, 0..1)).await.unwrap(), Ok(0));
+        assert_eq!(other.produce(TOPIC, 0, numbered(7, 1..11)).await.unwrap(), Err(NotEnoughReplicas));
+        assert_eq!(other.produce(TOPIC, 0, numbered(7, 1..11)).await.unwrap(), Ok(1));
+        for _ in 0..2 {
+            assert_eq!(own.produce(TOPIC, 0, numbered(7, 1..2)).await.unwrap(), Ok(11));
+        }
+    });
+}
+
+#[test]
 fn each_call_about_a_topic_needs_its_right() {
     World::run(1, |world| async move {
         let site = secure_site(&world).await;
