@@ -54,6 +54,8 @@ pub const LOOKUPS_AT_ONCE: usize = 16;
 
 /// What is known of a topic or of the brokers is asked for again, in the background, once it is this old.
 pub const USABLE_FOR: Duration = Duration::from_secs(1);
+/// The first request for a topic after so long waits for a new view, which may show a pass or an accepted loss.
+pub const TOPIC_STALE_AFTER: Duration = Duration::from_secs(5);
 /// Where it matters, it is no older than this. So a crowd of clients costs the controller a few calls a second.
 pub const FRESH_FOR: Duration = Duration::from_millis(100);
 /// Requests that need a later answer than any so far share one call in this time, however many they are.

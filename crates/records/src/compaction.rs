@@ -1,8 +1,8 @@
 //! Which events of a compacted stream are versions of one thing, and what a pass leaves of a topic's batch.
 //!
 //! In a topic the versions are records. A batch keeps its id and its offsets, so no record's id or offset changes. It stays
-//! even without records if it is its partition's last, which marks the end, or its producer's last, which shows a retry
-//! for what it is.
+//! even without records if it is its producer's last, which shows a retry for what it is. A partition's last record always
+//! stays, since clients that load their state wait for the record at the last offset.
 
 use std::collections::BTreeMap;
 
@@ -25,9 +25,11 @@ pub enum Subkeys {
 
 /// A version in a topic's event.
 pub enum Version<'a> {
-    /// The batch, as a version of its partition's or its producer's latest. It has two of these, which come first.
+    /// The batch, as a version of its producer's latest and then of its partition's. These two come first.
     Batch,
     Record(&'a Record),
+    /// The partition's last, which must stay.
+    LastRecord(&'a Record),
 }
 
 impl Subkeys {
@@ -49,11 +51,11 @@ impl Subkeys {
                 let Some(StoredBatch { batch, link, sender, .. }) = StoredBatch::from_event(event) else {
                     return;
                 };
-                note_under(0, &[]);
                 match link.and(batch.producer()) {
                     Some(producer) => note_under(1, &sender.scoped_id.unwrap_or(producer.id).to_le_bytes()),
                     None => note_under(0, &[]),
                 }
+                note_under(0, &[]);
                 for record in batch.records().unwrap_or_default().map_while(|record| record.ok()) {
                     note_under(2 + u8::from(record.key.is_none()), record.key.as_deref().unwrap_or_default());
                 }
@@ -80,10 +82,14 @@ impl Thinner {
         let end = self.ends.entry(stored.partition).or_default();
         let first_offset = stored.first_offset_after(least_offset.max(*end));
         *end = first_offset.saturating_add(stored.batch.offsets());
-        let is_latest = keeps(Version::Batch) | keeps(Version::Batch);
-        let thinned = stored.batch.keeping(|record| keeps(Version::Record(record)));
+        let (is_producers_last, is_last) = (keeps(Version::Batch), keeps(Version::Batch));
+        let last_delta = is_last.then_some(stored.batch.offsets() - 1);
+        let thinned = stored.batch.keeping(|record| match Some(record.offset_delta.into()) == last_delta {
+            true => keeps(Version::LastRecord(record)),
+            false => keeps(Version::Record(record)),
+        });
         let batch = thinned.map_err(|flaw| Error::Invalid(format!("cannot compact a batch: {flaw}")))?;
-        if batch.is_empty() && !is_latest {
+        if batch.is_empty() && !is_producers_last && !is_last {
             return Ok(None);
         }
         StoredBatch { batch: batch.at_offset(first_offset), ..stored }.to_event_at(event.time()).map(Some)

@@ -21,6 +21,7 @@ struct Candidate {
     time: Timestamp,
     is_tombstone: bool,
     has_key: bool,
+    ends_partition: bool,
 }
 
 impl<'a> Sieve<'a> {
@@ -32,7 +33,12 @@ impl<'a> Sieve<'a> {
     }
 
     pub fn sift_event(&mut self, event: StoredEvent, has_key: bool) -> Option<StoredEvent> {
-        let candidate = Candidate { time: event.time(), is_tombstone: event.is_tombstone(), has_key };
+        let candidate = Candidate {
+            time: event.time(),
+            is_tombstone: event.is_tombstone(),
+            has_key,
+            ends_partition: false,
+        };
         self.keeps(&event, candidate).then_some(event)
     }
 
@@ -44,9 +50,11 @@ impl<'a> Sieve<'a> {
     ) -> Result<Option<StoredEvent>> {
         let keeps = |version: Version| match version {
             Version::Batch => self.is_latest(),
-            Version::Record(record) => {
+            Version::Record(record) | Version::LastRecord(record) => {
                 let (time, is_tombstone) = (record.time_in(event.time()), record.value.is_none());
-                self.keeps(&event, Candidate { time, is_tombstone, has_key: record.key.is_some() })
+                let (has_key, ends_partition) =
+                    (record.key.is_some(), matches!(version, Version::LastRecord(_)));
+                self.keeps(&event, Candidate { time, is_tombstone, has_key, ends_partition })
             }
         };
         let thinned = thinner.thin(&event, restarts.least_offset_in(event.segment), keeps)?;
@@ -64,12 +72,17 @@ impl<'a> Sieve<'a> {
     }
 
     /// Those without a key are not versions of one thing, and all stay.
-    fn keeps(&mut self, event: &StoredEvent, Candidate { time, is_tombstone, has_key }: Candidate) -> bool {
+    fn keeps(&mut self, event: &StoredEvent, candidate: Candidate) -> bool {
+        let Candidate { time, is_tombstone, has_key, ends_partition } = candidate;
         let is_within_horizon = self.old_base.is_some_and(|Base { horizon, .. }| {
             event.is_before(&horizon.cut) && Some(time) <= horizon.latest
         });
         let is_outdated = !self.is_latest() || (is_tombstone && is_within_horizon);
         let contents = &mut self.contents;
+        // No pass is due for such a tombstone. It goes in the one that the partition's next record brings about.
+        if is_outdated && ends_partition {
+            return true;
+        }
         if is_outdated && has_key {
             contents.intact_from = contents.intact_from.max(Some(event.id().successor()));
             return false;

@@ -37,15 +37,18 @@ pub struct Log {
     /// Of all the batches that have been added.
     added_bytes: usize,
     bookmarks: VecDeque<Checkpoint>,
+    /// How many passes of compaction it knows of.
+    passes: u32,
 }
 
 impl Log {
     pub fn new(head: Checkpoint) -> Self {
-        Self::resumed(vec![Stretch { from: head, latest_ms: i64::MIN }], head)
+        let passes = head.place.began_after_pass();
+        Self { passes, ..Self::resumed(vec![Stretch { from: head, latest_ms: i64::MIN }], head) }
     }
 
     pub fn resumed(stretches: Vec<Stretch>, end: Checkpoint) -> Self {
-        Self { stretches, end, cache: VecDeque::new(), added_bytes: 0, bookmarks: VecDeque::new() }
+        Self { stretches, end, cache: VecDeque::new(), added_bytes: 0, bookmarks: VecDeque::new(), passes: 0 }
     }
 
     pub fn head(&self) -> Checkpoint {
@@ -85,8 +88,13 @@ impl Log {
         }
     }
 
-    /// Retention has moved the head. One that is beyond the end must wait until that much has been counted.
+    /// Retention or a pass has moved the head. One that is beyond the end must wait until that much has been counted.
     pub fn drop_before(&mut self, head: Checkpoint) {
+        // The cache may have a value that the pass has erased, and its tombstone may be gone from the store soon.
+        if self.passes < head.place.began_after_pass() {
+            self.passes = head.place.began_after_pass();
+            self.cache.clear();
+        }
         if self.head().rank() < head.rank() && head.rank() <= self.end.rank() {
             let passed = self.stretches.partition_point(|it| it.from.rank() <= head.rank());
             self.stretches.drain(..passed - 1);

@@ -44,6 +44,14 @@ impl Site {
 
     /// Waits until a pass has covered all that has been written, and then makes every listener forget what it has read.
     async fn await_pass(&self) {
+        self.await_pass_with_caches().await;
+        for host in self.rig.deployment.hosts() {
+            host.crash();
+            host.start();
+        }
+    }
+
+    async fn await_pass_with_caches(&self) {
         let tail = self.topic.tail().await.unwrap();
         let has_passed = async || {
             let cut = self.topic.compacted_until().await.unwrap().ok_or(String::new())?;
@@ -51,10 +59,6 @@ impl Site {
         };
         self.rig.deployment.require("a pass", has_passed).await;
         self.rig.world.sleep(30 * SECOND).await;
-        for host in self.rig.deployment.hosts() {
-            host.crash();
-            host.start();
-        }
     }
 
     /// What a consumer gets from this offset to the end, and the end.
@@ -102,11 +106,42 @@ fn each_keys_latest_record_stays_at_its_offset_and_a_tombstone_goes_in_the_end()
         site.scale(1).await;
         site.produce(1, &[batch_of(None, "a=again")]).await;
         site.await_pass().await;
-        // The last batch has no record left, but still marks the end.
-        expected.pop();
-        assert_eq!(site.consume(0, 0).await, (expected, 10));
+        // The tombstone has the partition's last offset, so it stays until another record has that.
+        assert_eq!(site.consume(0, 0).await, (expected.clone(), 10));
         assert_eq!(site.consume(1, 0).await, (kept(&[(1, "a=again")]), 2));
         assert_eq!(site.produce(0, &[batch_of(None, "e=1")]).await, [10]);
+        site.await_pass().await;
+        expected.splice(5.., kept(&[(10, "e=1")]));
+        assert_eq!(site.consume(0, 0).await, (expected, 11));
+    });
+}
+
+#[test]
+fn a_tombstone_that_ends_a_partition_brings_about_no_further_passes() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 1).await;
+        let _compactors = site.compact(SECOND).await;
+        site.produce(0, &[batch_of(None, "a=1 b=1 b")]).await;
+        world.sleep(200 * SECOND).await;
+        let parts = world.count("compacted_part_written");
+        world.sleep(200 * SECOND).await;
+        assert!(parts >= 2 && world.count("compacted_part_written") == parts);
+        assert_eq!(site.consume(0, 0).await, (kept(&[(0, "a=1"), (2, "b")]), 3));
+    });
+}
+
+#[test]
+fn no_listener_serves_a_value_that_a_pass_has_erased() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 1).await;
+        site.produce(0, &[batch_of(None, "a=1"), batch_of(None, "a"), batch_of(None, "b=1")]).await;
+        assert_eq!(site.agreed(0).await.len(), 3);
+        let _compactors = site.compact(3600 * SECOND).await;
+        site.await_pass_with_caches().await;
+        for address in &site.cluster.seeds {
+            let fetched = site.connect(address).await.fetch(&fetch_request(TOPIC, 0, 0, 1)).await;
+            assert_eq!(fetched.unwrap().unwrap().records[0].offset, 1);
+        }
     });
 }
 
