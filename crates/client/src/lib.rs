@@ -36,6 +36,7 @@ mod groups;
 mod kind;
 mod losses;
 mod nodes;
+mod offset_gaps;
 mod open_streams;
 mod position;
 mod prefetch;
@@ -95,5 +96,6 @@ pub use {
     anabranch_wire::calls::control::Restarts,
     anabranch_wire::calls::events::{ChainEnd, Mark},
     append::{Chain, ChainedEvent, ChainedTransaction, Closed},
+    offset_gaps::KnownOffsets,
     reader::KeyReader,
 };

@@ -6,11 +6,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use anabranch_model::{Error, EventHeader, Offset, Place, Result, Segment, StreamId};
+use anabranch_model::{Error, EventHeader, EventId, Offset, Place, Result, Segment, StreamId};
+use anabranch_records::{COORDINATOR_SHARDS, COORDINATORS_STREAM, LossNotice, Partition};
 use anabranch_wire::calls::control::{AcceptLosses, GetAcceptedLosses, Loss};
 use anabranch_wire::calls::events::Subscribe;
 
 use crate::Stream;
+use crate::offset_gaps::KnownOffsets;
 use crate::reader::cursor::Leg;
 use crate::reader::subscription::LegReader;
 use crate::reader::time::Head;
@@ -25,6 +27,26 @@ pub struct FoundLoss {
     pub loss: Loss,
     /// What a reader gets there.
     pub error: Error,
+    /// Where the stream's own segments go on behind it, for all the keys that it may have had.
+    pub(crate) resumes_at: Place,
+}
+
+impl FoundLoss {
+    /// A loss in a base has no place among the segments, and is taken to lie just before the base's cut.
+    pub(crate) fn begins_at(&self) -> EventId {
+        let Loss { segment, from: offset, .. } = self.loss;
+        if segment == self.resumes_at.segment.id {
+            EventId { segment, offset }
+        } else {
+            self.resumes_at.next_id()
+        }
+    }
+
+    /// Whether it may have had any of this partition's events.
+    #[doc(hidden)]
+    pub fn affects(&self, partition: Partition) -> bool {
+        self.resumes_at.range.contains(partition.hash())
+    }
 }
 
 impl Stream {
@@ -34,8 +56,10 @@ impl Stream {
         let segments = head.stretches_until(&self.describe().await?, &cut)?;
         if let Some(base) = &head.base {
             for part in &base.parts {
+                let earlier = found.len();
                 search(self.hosts(), base.id, part.segment, Offset(0)..part.contents.length, &mut found)
                     .await?;
+                found[earlier..].iter_mut().for_each(|it| it.resumes_at = part.cut);
             }
         }
         for (segment, kept) in segments {
@@ -46,7 +70,39 @@ impl Stream {
 
     /// From now on every reader passes these gaps without an error, and compaction removes them. It cannot be undone, and
     /// needs the right to administer the cluster.
+    ///
+    /// In a topic, a sound record behind a gap keeps its offset if one of Kafka's producers has written to its partition
+    /// since, outside a transaction. Otherwise it gets a far higher one. `anabranch stream accept-loss` also looks at what
+    /// the listeners have counted.
     pub async fn accept_losses(&self, found: &[FoundLoss]) -> Result<()> {
+        self.accept_losses_knowing(found, &KnownOffsets::new()).await
+    }
+
+    /// For Kafka's listeners' checkpoints.
+    #[doc(hidden)]
+    pub async fn accept_losses_knowing(&self, found: &[FoundLoss], known: &KnownOffsets) -> Result<()> {
+        if self.partitions().is_some() && !found.is_empty() {
+            self.add_offset_gaps(found, known).await?;
+        } else if self.name().as_str() == COORDINATORS_STREAM {
+            self.warn_coordinators(found).await?;
+        }
+        self.let_readers_pass(found).await
+    }
+
+    /// It comes first, so that no coordinator replays its shard past the gap without reading it.
+    async fn warn_coordinators(&self, found: &[FoundLoss]) -> Result<()> {
+        let (env, mut writer) = (&self.hosts().env, self.writer());
+        for shard in
+            Partition::all(COORDINATOR_SHARDS).filter(|shard| found.iter().any(|it| it.affects(*shard)))
+        {
+            writer.write_event(LossNotice(env.secret()).to_event(shard, env.wall_clock())?).await?;
+        }
+        writer.flush().await
+    }
+
+    /// The last step of [`Stream::accept_losses`]. Without the others, a topic's offsets may move.
+    #[doc(hidden)]
+    pub async fn let_readers_pass(&self, found: &[FoundLoss]) -> Result<()> {
         for found in found.chunk_by(|one, other| one.stream == other.stream) {
             let (stream, losses) = (found[0].stream, found.iter().map(|it| it.loss).collect());
             self.hosts().query(&AcceptLosses { stream, losses }).await?;
@@ -97,8 +153,16 @@ async fn search(
             .last_mut()
             .filter(|it| (it.loss.segment, it.loss.to, &it.error) == (segment.id, from, &error))
         {
-            Some(last) => last.loss.to = to,
-            None => found.push(FoundLoss { stream, loss: Loss { segment: segment.id, from, to }, error }),
+            Some(last) => (last.loss.to, last.resumes_at.offset) = (to, to),
+            None => {
+                let resumes_at = Place { range: segment.range, segment, offset: to };
+                found.push(FoundLoss {
+                    stream,
+                    loss: Loss { segment: segment.id, from, to },
+                    error,
+                    resumes_at,
+                });
+            }
         }
         from = to;
     }

@@ -14,6 +14,7 @@
 //! | `groups` | consumer groups, and their offsets |
 //! | `transactions` | transactional ids, and their records on the way to a commit |
 //! | `retention` | tells the controller the offsets at which expired records end |
+//! | `losses` | gives the listeners' checkpoints to whoever accepts a loss |
 
 mod access;
 mod api;
@@ -28,6 +29,7 @@ mod failure;
 #[cfg(test)]
 mod fingerprint;
 mod groups;
+mod losses;
 mod memory;
 mod metrics;
 mod own_streams;
@@ -43,4 +45,5 @@ mod tuning;
 pub use access::{Security, Tls};
 pub use anabranch_records::COORDINATORS_STREAM;
 pub use broker::{Settings, run};
+pub use losses::accept_losses;
 pub use partition::CHECKPOINTS_STREAM;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anabranch_client::{ReadOptions, Start, Stream, TopicDescription};
 use anabranch_model::{Position, StreamName};
-use anabranch_records::StoredBatch;
+use anabranch_records::{OffsetCounter, Partition, StoredBatch};
 use anabranch_wire::calls::control::OpenTopic;
 
 use crate::broker::Broker;
@@ -74,7 +74,7 @@ async fn count(
     broker: &Broker,
     stream: &Stream,
     topic: &TopicDescription,
-    (from, mut offsets): (Position, Vec<i64>),
+    (from, offsets): (Position, Vec<i64>),
     cut: &Position,
 ) -> Outcome<(Position, Vec<i64>)> {
     let options = ReadOptions {
@@ -84,6 +84,9 @@ async fn count(
         keeps_batches: true,
         ..Default::default()
     };
+    let partitions = Partition::all(topic.partitions()).zip(offsets);
+    let mut counters =
+        Vec::from_iter(partitions.map(|(it, end)| OffsetCounter::new(it, topic.all_gaps(), end)));
     let mut reader = stream.reader(options).await?;
     let stalled = || Failure::try_again("the topic cannot be read at present");
     while let Some(events) =
@@ -91,13 +94,15 @@ async fn count(
     {
         for event in events {
             if let Some(stored) = StoredBatch::from_event(&event)
-                && let Some(end) = offsets.get_mut(stored.partition.index() as usize)
+                && let Some(counter) = counters.get_mut(stored.partition.index() as usize)
             {
-                let first =
-                    stored.first_offset_after(topic.restarts.least_offset_in(event.segment).max(*end));
-                *end = first.saturating_add(stored.batch.offsets());
+                counter.count(event.id(), &stored.batch);
             }
         }
     }
-    Ok((cut.clone(), offsets))
+    // The reader passes a loss as soon as that is accepted.
+    if broker.topics.latest(&broker.client, stream.name().as_str()).await?.description.gaps != topic.gaps {
+        return Err(Failure::try_again("a loss has been accepted since counting began"));
+    }
+    Ok((cut.clone(), counters.iter().map(OffsetCounter::end).collect()))
 }

@@ -17,7 +17,7 @@ use crate::cached::Cached;
 use crate::configs::Configs;
 use crate::failure::{Failure, Outcome};
 use crate::partition::Checkpoint;
-use crate::tuning::{IDLE_PARTITION_TIMEOUT, TOPIC_STALE_AFTER};
+use crate::tuning::{IDLE_PARTITION_TIMEOUT, STALE_TOPIC_PATIENCE, TOPIC_STALE_AFTER};
 
 pub struct Topic {
     pub stream: Stream,
@@ -103,10 +103,12 @@ impl Topics {
                 self.forget(&name);
             }
         });
+        if matches!(age, Age::Recent)
+            && cached.asked_at().is_some_and(|at| self.env.now() > at + TOPIC_STALE_AFTER)
+        {
+            Box::pin(self.env.timeout(STALE_TOPIC_PATIENCE, cached.fresh())).await;
+        }
         let found = match age {
-            Age::Recent if cached.asked_at().is_some_and(|at| self.env.now() > at + TOPIC_STALE_AFTER) => {
-                cached.fresh().await
-            }
             Age::Recent => cached.recent().await,
             Age::Fresh => cached.fresh().await,
             Age::Current => cached.current().await,

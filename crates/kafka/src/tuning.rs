@@ -56,6 +56,7 @@ pub const LOOKUPS_AT_ONCE: usize = 16;
 pub const USABLE_FOR: Duration = Duration::from_secs(1);
 /// The first request for a topic after so long waits for a new view, which may show a pass or an accepted loss.
 pub const TOPIC_STALE_AFTER: Duration = Duration::from_secs(5);
+pub const STALE_TOPIC_PATIENCE: Duration = Duration::from_millis(200);
 /// Where it matters, it is no older than this. So a crowd of clients costs the controller a few calls a second.
 pub const FRESH_FOR: Duration = Duration::from_millis(100);
 /// Requests that need a later answer than any so far share one call in this time, however many they are.
@@ -85,6 +86,8 @@ pub const MAX_BOOKMARKS: usize = 32;
 /// A partition's checkpoints are saved once its segment has grown by so many times their size, but no oftener than this.
 pub const GROWTH_PER_SAVED_BYTE: u64 = 128;
 pub const SHORTEST_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for a partition whose last batch does not say where it begins, however little it has grown.
+pub const UNLINKED_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 /// Counting begins at the head if the saved checkpoints have not come by then. They still cut it short if they come later.
 pub const CHECKPOINTS_PATIENCE: Duration = Duration::from_millis(500);
 

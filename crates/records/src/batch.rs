@@ -152,7 +152,7 @@ impl Batch {
         Self::finish(bytes)
     }
 
-    /// It has no records, and takes up so many offsets, at least one. Consumers step over them.
+    /// It has no records, and takes up so many offsets, at least one. Java's consumer steps over them, but not every client does.
     pub fn gap(offsets: i32) -> Self {
         Self::finish(Self::header(offsets.max(1) - 1, 0, [-1; 2]))
     }

@@ -6,14 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_model::{Error, Event, Result, StreamName};
+use anabranch_model::{Error, Event, EventId, OffsetGap, Result, StreamName};
 
-use crate::{Partition, Record, StoredBatch};
-
-/// The log of Kafka's coordinators. The events of one of its shards share a routing key, which keeps them in order.
-pub const COORDINATORS_STREAM: &str = "kafka-listeners.coordinators";
-/// Names the row that an event of that log replaces.
-pub const ROW_HEADER: &str = "row";
+use crate::{COORDINATORS_STREAM, OffsetCounter, Partition, ROW_HEADER, Record, StoredBatch};
 
 /// What tells apart the things whose versions have one routing key.
 #[derive(Clone, Copy)]
@@ -65,23 +60,26 @@ impl Subkeys {
 }
 
 /// Takes a topic's events from its start, in order, and writes into each batch that stays where it begins.
-#[derive(Default)]
 pub struct Thinner {
-    ends: BTreeMap<Partition, i64>,
+    gaps: Vec<OffsetGap>,
+    counters: BTreeMap<Partition, OffsetCounter>,
 }
 
 impl Thinner {
+    pub fn new(gaps: Vec<OffsetGap>) -> Self {
+        Self { gaps, counters: BTreeMap::new() }
+    }
+
     /// What is left of the event. `keeps` is asked about each version, in the order of [`Subkeys::for_each_key`].
     pub fn thin(
         &mut self,
         event: &Event,
-        least_offset: i64,
+        id: EventId,
         mut keeps: impl FnMut(Version) -> bool,
     ) -> Result<Option<Event>> {
         let Some(stored) = StoredBatch::from_event(event) else { return Ok(Some(event.clone())) };
-        let end = self.ends.entry(stored.partition).or_default();
-        let first_offset = stored.first_offset_after(least_offset.max(*end));
-        *end = first_offset.saturating_add(stored.batch.offsets());
+        let new = || OffsetCounter::new(stored.partition, self.gaps.iter().copied(), 0);
+        let first_offset = self.counters.entry(stored.partition).or_insert_with(new).count(id, &stored.batch);
         let (is_producers_last, is_last) = (keeps(Version::Batch), keeps(Version::Batch));
         let last_delta = is_last.then_some(stored.batch.offsets() - 1);
         let thinned = stored.batch.keeping(|record| match Some(record.offset_delta.into()) == last_delta {

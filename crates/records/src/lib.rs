@@ -6,6 +6,8 @@
 mod batch;
 mod codec;
 mod compaction;
+mod coordinators;
+mod offsets;
 mod partition;
 mod record;
 mod stored;
@@ -14,7 +16,9 @@ mod tests;
 
 pub use batch::{Batch, Flaw, MAX_BATCH_BYTES, Producer};
 pub use codec::MAX_UNPACKED_BYTES;
-pub use compaction::{COORDINATORS_STREAM, ROW_HEADER, Subkeys, Thinner, Version};
+pub use compaction::{Subkeys, Thinner, Version};
+pub use coordinators::{COORDINATOR_SHARDS, COORDINATORS_STREAM, LossNotice, ROW_HEADER};
+pub use offsets::OffsetCounter;
 pub use partition::{MAX_PARTITIONS, Partition};
 pub use record::{Record, RecordHeaders, Records};
 pub use stored::{Sender, StoredBatch, place};

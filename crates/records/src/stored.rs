@@ -1,8 +1,7 @@
-//! A batch as an event of a topic, and the rule that gives it its offsets.
+//! A batch as an event of a topic.
 //!
 //! The event has its partition's routing key, the batch's latest time, and the batch as its payload, which is
-//! padded to a byte for each record so that each has an id of its own for native readers. A batch begins where
-//! the one before it in its partition ended. So every reader that counts from the same place gets the same offsets.
+//! padded to a byte for each record so that each has an id of its own for native readers.
 
 use anabranch_model::{Event, NewEvent, Result, Timestamp};
 use bytes::BytesMut;
@@ -14,13 +13,11 @@ const LINK: &str = "link";
 /// The headers that have a [`Sender`].
 const SCOPED_ID: &str = "producer";
 const RESUMES: &str = "resumes";
-/// A stored first offset beyond this is ignored, so that no writer can use up a partition's offsets at a stroke.
-const MAX_LEAST_OFFSET: i64 = 1 << 62;
 
 #[derive(Clone, Debug)]
 pub struct StoredBatch {
     pub partition: Partition,
-    /// Its first offset is only the least that it can have. See [`StoredBatch::first_offset_after`].
+    /// Its first offset is only the least that it can have. See [`OffsetCounter`](crate::OffsetCounter).
     pub batch: Batch,
     /// What its append made the link of the partition's chain, if a listener wrote it.
     pub link: Option<u64>,
@@ -69,16 +66,6 @@ impl StoredBatch {
         headers.extend(self.sender.resumes.then_some((RESUMES, &[][..])));
         let (key, payload) = (self.partition.routing_key(), self.batch.padded());
         NewEvent { key, payload: Some(&payload), headers: &headers, time }.encode_copy(&mut BytesMut::new())
-    }
-
-    /// Where it begins, if the partition's earlier batches end at `end`.
-    ///
-    /// A listener stores the offset that it expects, which is too low only if a native writer came between. It counts when
-    /// earlier batches have been given up as lost, and keeps the later ones where they were.
-    pub fn first_offset_after(&self, end: i64) -> i64 {
-        Some(self.batch.first_offset())
-            .filter(|least| (end..=MAX_LEAST_OFFSET).contains(least))
-            .unwrap_or(end)
     }
 }
 

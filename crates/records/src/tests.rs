@@ -140,10 +140,12 @@ fn a_native_event_becomes_one_record_where_java_would_put_it() {
 
 #[test]
 fn a_batch_keeps_its_offset_when_earlier_ones_are_lost() {
-    let partition = Partition::new(0, 1).unwrap();
-    let expecting = |offset| StoredBatch::unlinked(partition, Batch::gap(1).at_offset(offset));
-    assert_eq!([5, 10, 12].map(|end| expecting(10).first_offset_after(end)), [10, 10, 12]);
-    assert_eq!(expecting(i64::MAX).first_offset_after(3), 3);
+    let first = |stored, end| {
+        let mut counter = OffsetCounter::new(Partition::new(0, 1).unwrap(), [], end);
+        counter.count(Default::default(), &Batch::gap(1).at_offset(stored))
+    };
+    assert_eq!([5, 10, 12].map(|end| first(10, end)), [10, 10, 12]);
+    assert_eq!(first(i64::MAX, 3), 3);
 }
 
 #[test]

@@ -31,7 +31,7 @@ static RELEASE_0_3: LazyLock<Translator> = LazyLock::new(|| {
 
 /// These serve the clients of 0.3.0 too.
 fn since_0_4(changes: Changes) -> Changes {
-    changes
+    changes.added("TopicDescription", "gaps").dispensable("TopicDescription", "gaps")
 }
 
 /// The nodes of release 0.3.0 never run beside this build's, so the services that only nodes call need no rules.

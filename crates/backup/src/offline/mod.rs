@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use anabranch_client::Client;
 use anabranch_host::backup::cluster_folder;
-use anabranch_model::{ClusterId, ContainerId, Error, Result};
+use anabranch_model::{ClusterId, ContainerId, Error, Level, Result};
 use anabranch_platform::Disk;
 use anabranch_registry::records::LEAST_QUORUM;
 use anabranch_storage::LongTerm;
@@ -182,7 +182,11 @@ impl OfflineBackup {
             let silence = || Error::Unavailable(format!("stream {name} has not been read in {patience:?}"));
             let found =
                 self.target.env.timeout(patience, stream.find_losses()).await.ok_or_else(silence)??;
-            self.watch(cluster, stream.accept_losses(&found)).await?;
+            match cluster.is_at_least(Level(4)) {
+                true => self.watch(cluster, stream.accept_losses(&found)).await?,
+                // Files in the formats of 0.4.0 cannot record a gap in a topic's offsets.
+                false => self.watch(cluster, stream.let_readers_pass(&found)).await?,
+            }
             for it in &found {
                 let (Loss { segment, from, to }, why) = (it.loss, it.error.reason());
                 gaps.name(format!("stream {name} lacks offsets {from} to {to} of segment {segment}: {why}"));

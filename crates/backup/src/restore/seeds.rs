@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_controller::{Catalog, ControllerSeed};
 use anabranch_host::backup::{ContainerSeed, SavedWriters, SeedContext, visible_stream};
-use anabranch_model::{ClusterId, ContainerId, Error, Gap, LogId, Result};
+use anabranch_model::{ClusterId, ContainerId, Error, Gap, LogId, Result, Timestamp};
 use anabranch_wire::calls::backup::{AccessRecords, WriterEvent};
 
 use crate::contents::Contents;
@@ -32,8 +32,10 @@ impl Seeds {
     ) -> Result<Self> {
         let (news, access) = futures::try_join!(backup.read_writers(target), backup.read_access(target))?;
         // The cluster's own types assert their invariants, which an index may break though its checksum is right.
-        let built =
-            target.env.confine(|| Self::assemble(contents, backup, cluster, locks_names, news, access));
+        let now = target.env.wall_clock();
+        let built = target
+            .env
+            .confine(|| Self::assemble(contents, backup, (cluster, now), locks_names, news, access));
         built.unwrap_or_else(|what| {
             Err(Error::Damaged(format!("{} contradicts itself ({what})", backup.name)))
         })
@@ -42,7 +44,7 @@ impl Seeds {
     fn assemble(
         contents: &Contents,
         backup: &Backup,
-        cluster: ClusterId,
+        (cluster, now): (ClusterId, Timestamp),
         locks_names: bool,
         news: Vec<(ContainerId, Vec<WriterEvent>)>,
         access: Option<AccessRecords>,
@@ -52,7 +54,7 @@ impl Seeds {
             catalog.note_event_time(stream, copy.latest_known());
         }
         let ControllerSeed { encoded, segments, newest_segment, skipped_streams } =
-            catalog.restore(backup.index.source, cluster);
+            catalog.restore(backup.index.source, cluster, now);
 
         let placed =
             Vec::from_iter(segments.iter().map(|it| (it.segment.container, it.stream, it.segment.id)));

@@ -221,7 +221,7 @@ async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
             return top_keys::show(&open(stream).await?, *count, *sample, output).await;
         }
         Action::AcceptLoss { stream, dry_run } => {
-            return accept_loss(&open(stream).await?, *dry_run, output).await;
+            return accept_loss(client, &open(stream).await?, *dry_run, output).await;
         }
         Action::Delete { stream, force } => {
             open(stream).await?.delete_with((*force).into()).await?;
@@ -262,7 +262,7 @@ async fn act(action: &Action, client: &Client, output: Output) -> Result<()> {
     after_change(output.list(&[description.summary], summary, HEADING, summary_row))
 }
 
-async fn accept_loss(stream: &Stream, is_dry_run: bool, output: Output) -> Result<()> {
+async fn accept_loss(client: &Client, stream: &Stream, is_dry_run: bool, output: Output) -> Result<()> {
     let found =
         stream.find_losses().await.context("cannot tell what is lost, so nothing has been accepted")?;
     let json = |FoundLoss { loss: Loss { segment, from, to }, error, .. }: &FoundLoss| json!({ "segment": segment, "from": from, "to": to, "reason": error.to_string(), "accepted": !is_dry_run });
@@ -274,7 +274,7 @@ async fn accept_loss(stream: &Stream, is_dry_run: bool, output: Output) -> Resul
         return list();
     }
     let advice = "some of the losses may have been accepted; run the command again";
-    match stream.accept_losses(&found).await {
+    match anabranch_kafka::accept_losses(client, stream, &found).await {
         Err(error) if error.is_refusal() => Err(error.into()),
         accepted => accepted.context(PartlyDone(advice.into())).and_then(|()| after_change(list())),
     }

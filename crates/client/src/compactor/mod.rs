@@ -19,7 +19,7 @@ use anabranch_model::{
 use anabranch_platform::{Env, Task};
 use anabranch_records::{Subkeys, Thinner};
 use anabranch_wire::calls::control::{
-    FinishPart, GetCompactionWork, PartContents, PartWork, PassFailure, PassWork, Restarts,
+    FinishPart, GetCompactionWork, OpenTopic, PartContents, PartWork, PassFailure, PassWork,
 };
 use bytes::BytesMut;
 use futures::FutureExt;
@@ -58,8 +58,7 @@ struct Job {
     shared: Arc<Shared>,
     stream: StreamId,
     name: StreamName,
-    /// If it is a topic.
-    restarts: Option<Restarts>,
+    is_topic: bool,
     new_base: Arc<StreamMap>,
     work: PartWork,
     failure: watch::Sender<Option<PassFailure>>,
@@ -115,7 +114,7 @@ fn follow(shared: &Arc<Shared>, passes: Vec<PassWork>, mut earlier: Jobs) -> Job
                     shared: shared.clone(),
                     stream,
                     name: name.clone(),
-                    restarts: restarts.clone(),
+                    is_topic: restarts.is_some(),
                     new_base: new_base.clone(),
                     work,
                     failure,
@@ -154,7 +153,7 @@ impl Job {
         if written.is_none() {
             let survivors = {
                 let _turn = keys.acquire().await;
-                let subkeys = Subkeys::of(&self.name, self.restarts.is_some());
+                let subkeys = Subkeys::of(&self.name, self.is_topic);
                 Survivors::find(self.env(), subkeys, || self.input(), *max_keys).await?
             };
             *written = Some(self.write(&survivors).await?);
@@ -181,14 +180,14 @@ impl Job {
             StreamKind::Plain,
         );
         let mut sieve = Sieve::new(survivors, self.work.old_base.as_ref(), self.env().wall_clock());
-        let (mut input, mut thinner) = (self.input(), Thinner::default());
+        let (mut input, mut thinner) = (self.input(), self.thinner().await?);
         let (mut buffer, mut scratch) = (BytesMut::new(), Vec::new());
         while let Some(events) = input.next().await? {
             for event in events {
                 // A stage's state under the empty key is versions of one thing.
                 let has_key = !event.key().is_empty() || self.name.as_changelog().is_some();
-                let kept = match &self.restarts {
-                    Some(restarts) => sieve.sift_batch(event, &mut thinner, restarts)?,
+                let kept = match &mut thinner {
+                    Some(thinner) => sieve.sift_batch(event, thinner)?,
                     None => sieve.sift_event(event, has_key),
                 };
                 let (Some(event), contents) = (kept, &mut sieve.contents) else { continue };
@@ -213,6 +212,18 @@ impl Job {
         let contents = sieve.finish()?;
         transaction.commit().await?;
         Ok((contents, digest))
+    }
+
+    /// For a topic. The input has been read once by now, so the controller has the gap of any loss that it passes.
+    async fn thinner(&self) -> Result<Option<Thinner>> {
+        if !self.is_topic {
+            return Ok(None);
+        }
+        let topic =
+            self.shared.client.hosts.query(&OpenTopic { name: self.name.clone(), lists_cuts: false }).await?;
+        let is_own = topic.map.stream == self.stream;
+        let deleted = || Error::NotFound("the topic has been deleted".into());
+        is_own.then(|| Some(Thinner::new(topic.all_gaps().collect()))).ok_or_else(deleted)
     }
 
     async fn read_back(&self, length: Offset) -> Result<u64> {

@@ -2,7 +2,7 @@
 
 use anabranch_model::{Error, Result, Timestamp};
 use anabranch_records::{Thinner, Version};
-use anabranch_wire::calls::control::{Base, BasePart, PartContents, Restarts};
+use anabranch_wire::calls::control::{Base, BasePart, PartContents};
 
 use super::survivors::Survivors;
 use crate::StoredEvent;
@@ -42,12 +42,7 @@ impl<'a> Sieve<'a> {
         self.keeps(&event, candidate).then_some(event)
     }
 
-    pub fn sift_batch(
-        &mut self,
-        event: StoredEvent,
-        thinner: &mut Thinner,
-        restarts: &Restarts,
-    ) -> Result<Option<StoredEvent>> {
+    pub fn sift_batch(&mut self, event: StoredEvent, thinner: &mut Thinner) -> Result<Option<StoredEvent>> {
         let keeps = |version: Version| match version {
             Version::Batch => self.is_latest(),
             Version::Record(record) | Version::LastRecord(record) => {
@@ -57,7 +52,7 @@ impl<'a> Sieve<'a> {
                 self.keeps(&event, Candidate { time, is_tombstone, has_key, ends_partition })
             }
         };
-        let thinned = thinner.thin(&event, restarts.least_offset_in(event.segment), keeps)?;
+        let thinned = thinner.thin(&event, event.id(), keeps)?;
         Ok(thinned.map(|thinned| StoredEvent { event: thinned, ..event }))
     }
 

@@ -18,17 +18,23 @@ pub struct KeyReader {
     leg: Option<LegReader>,
     /// The base that it last read, and where that ends.
     base: Option<(StreamId, Place)>,
+    losses_passed: u64,
 }
 
 impl KeyReader {
     /// The place must have one hash.
     pub fn new(stream: &Stream, from: Place, window_bytes: u32) -> Self {
-        Self { stream: stream.clone(), place: from, window_bytes, leg: None, base: None }
+        Self { stream: stream.clone(), place: from, window_bytes, leg: None, base: None, losses_passed: 0 }
     }
 
     /// Just after all that has been returned.
     pub fn place(&self) -> Place {
         self.place
+    }
+
+    /// How often it has stepped over an accepted loss. A call that does so gives no events.
+    pub fn losses_passed(&self) -> u64 {
+        self.losses_passed
     }
 
     /// The next events of one segment or of the base, or none if only the place has moved. Safe to cancel.
@@ -61,6 +67,7 @@ impl KeyReader {
         let malformed = || Error::Malformed("a segment has ended without a successor for a key".into());
         let delivery = leg.get_or_insert_with(open).next().await?.ok_or_else(malformed)?;
         place.offset = delivery.next;
+        self.losses_passed += u64::from(delivery.passes_loss);
         if let Some(successors) = delivery.successors {
             let segment =
                 successors.into_iter().find(|it| it.range.covers(place.range)).ok_or_else(malformed)?;
@@ -82,7 +89,10 @@ impl KeyReader {
             return Ok(Vec::new());
         };
         let mut events = match leg.next().await {
-            Ok(Some(delivery)) => Vec::from(delivery.events),
+            Ok(Some(delivery)) => {
+                self.losses_passed += u64::from(delivery.passes_loss);
+                Vec::from(delivery.events)
+            }
             Ok(None) => {
                 (self.place, self.leg) = (end, None);
                 Vec::new()

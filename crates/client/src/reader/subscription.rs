@@ -32,6 +32,8 @@ pub struct VerifiedDelivery {
     pub ends_leg: bool,
     /// The error of a loss marker at `next`, which is to be given after the events.
     pub loss: Option<Error>,
+    /// It has no events, and steps over some whose loss has been accepted.
+    pub passes_loss: bool,
     /// For events from a base, this takes the place of `next`.
     pub place_after: Option<Place>,
 }
@@ -165,7 +167,9 @@ impl Subscription {
         let accepted = losses::accepted(&self.hosts, self.stream).await;
         let next = accepted.iter().find(|loss| loss.covers(segment, offset)).ok_or(error)?.to;
         tracing::warn!(%segment, %offset, "passing over lost events, whose loss an operator has accepted");
-        self.hand_over(Delivery { stretches: Vec::new(), next, successors: None }, Bytes::new()).await
+        let passed =
+            check(self.leg, Delivery { stretches: Vec::new(), next, successors: None }, Bytes::new())?;
+        self.hand_over_verified(VerifiedDelivery { passes_loss: true, ..passed }).await
     }
 
     /// The controller knows whether the stream has been deleted, and otherwise whether any event has been missed.
@@ -180,6 +184,7 @@ impl Subscription {
             ends_leg: true,
             loss: None,
             place_after: None,
+            passes_loss: false,
         };
         self.verified_deliveries.send((self.tag, Ok(verified))).await.ok();
         Ok(())
@@ -259,7 +264,10 @@ impl Subscription {
 
     /// Breaks if the leg has ended, or the reader has gone.
     async fn hand_over(&mut self, delivery: Delivery, body: Bytes) -> Result<ControlFlow<()>> {
-        let mut verified = check(self.leg, delivery, body)?;
+        self.hand_over_verified(check(self.leg, delivery, body)?).await
+    }
+
+    async fn hand_over_verified(&mut self, mut verified: VerifiedDelivery) -> Result<ControlFlow<()>> {
         let (ends_leg, loss) = (verified.ends_leg, verified.loss.take());
         self.leg.from.offset = verified.next;
         if self.verified_deliveries.send((self.tag, Ok(verified))).await.is_err() || ends_leg {
@@ -332,6 +340,7 @@ pub fn check(leg: Leg, delivery: Delivery, mut body: Bytes) -> Result<VerifiedDe
                     let ends_leg = until == Some(next);
                     return Ok(VerifiedDelivery {
                         place_after: None,
+                        passes_loss: false,
                         events,
                         next,
                         successors: None,
@@ -363,5 +372,6 @@ pub fn check(leg: Leg, delivery: Delivery, mut body: Bytes) -> Result<VerifiedDe
         successors,
         loss: None,
         place_after: None,
+        passes_loss: false,
     })
 }

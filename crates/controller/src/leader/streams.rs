@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
-use anabranch_model::{Cut, Error, Result, StreamId};
+use anabranch_model::{Cut, Error, Level, Result, StreamId};
 use anabranch_wire::calls::control::{
     ChangeTopic, ConfigureStream, ControlCall, CreateStream, DeleteStream, DescribeStream, ExpireTopic,
     FinishPart, GetBase, GetCompactionWork, GetHead, GetMap, GetSegments, GetSuccessors, History,
@@ -139,7 +139,12 @@ impl Leader {
         let ChangeTopic { request_id, stream, change } = request;
         // First offsets only rise, so no request for that undoes another.
         let part = matches!(change, TopicChange::Configure(_)).then_some(StreamPart::Settings);
-        let admit = |leader: &mut Self| leader.state().admit_change_topic(stream, change);
+        let admit = |leader: &mut Self| {
+            if let TopicChange::AddGaps(_) = change {
+                leader.context.env.level().require(Level(4), "accepting a loss in a topic")?;
+            }
+            leader.state().admit_change_topic(stream, change)
+        };
         let result = self.once_on_stream(request_id, stream, part, false, admit);
         self.journal.answer(responder, result);
     }

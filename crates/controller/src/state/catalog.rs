@@ -145,7 +145,7 @@ impl Catalog {
     }
 
     /// `cluster` is the new one.
-    pub fn restore(self, source: ClusterId, cluster: ClusterId) -> ControllerSeed {
+    pub fn restore(self, source: ClusterId, cluster: ClusterId, now: Timestamp) -> ControllerSeed {
         let SavedState { clock, streams, groups, ancestry, last_transaction: (txn, commit) } = self.saved;
         let transactions = Transactions::after(
             TxnId(IdGap::TRANSACTIONS.skip(txn.0, cluster)),
@@ -160,7 +160,7 @@ impl Catalog {
             let head = state.streams.head(state.streams.get(position.stream).expect("the cut was checked"));
             let ancestor =
                 Ancestor { cluster: source, cut: position.places, passes: head.places[0].began_after_pass() };
-            state.skip_lost_offsets(position.stream, cluster);
+            state.skip_lost_offsets(position.stream, cluster, now);
             state.seal_at(&ancestor, position.stream);
             state.ancestry.entry(position.stream).or_default().push(ancestor);
         }

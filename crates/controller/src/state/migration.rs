@@ -23,6 +23,7 @@ static RELEASE_0_4: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<Record>("Record")
         .reads::<State>("State")
         .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
+        .added("Topic", "gaps")
         .build_reversible(OLDEST_LEVEL)
 });
 

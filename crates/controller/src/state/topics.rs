@@ -1,11 +1,14 @@
 //! What sets a topic apart from other streams: its head moves only once its partitions' offsets there are known.
 //!
 //! A record's offset is found by counting from the head. So the offsets at the head are the only ones that cannot be found
-//! again, and they change in the same record as it does. After a restore, counting goes on from far higher.
+//! again, and they change in the same record as it does. After a restore or an accepted loss, a *gap* says where
+//! counting goes on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_model::{ClusterId, Error, IdGap, Position, Result, StreamId};
+use anabranch_model::{
+    ClusterId, Error, EventId, GapCause, IdGap, Offset, OffsetGap, Position, Result, StreamId, Timestamp,
+};
 use anabranch_wire::calls::control::{
     CreateStream, ExpireTopic, Restarts, TopicChange, TopicDescription, TopicSettings,
 };
@@ -19,12 +22,15 @@ use super::{Record, State, Stream, Uptime};
 const MAX_PARTITIONS: u32 = MAX_CHAINS as u32;
 /// It has room for all of Kafka's settings at once.
 const MAX_CONFIGS_BYTES: u64 = 4 << 10;
+/// A lost object leaves one in each partition of its segments, and listeners fetch them all each second.
+const MAX_GAPS: usize = 65_536;
 
 #[derive(Serialize, Deserialize)]
 pub struct Topic {
     /// One for each partition.
     head_offsets: Vec<i64>,
     restarts: Restarts,
+    gaps: Vec<OffsetGap>,
     configs: BTreeMap<String, String>,
     /// The partitions in which records past the head have been deleted, each with its first offset.
     deleted_before: BTreeMap<u32, i64>,
@@ -34,12 +40,19 @@ impl Topic {
     pub(super) fn new(partitions: u32, settings: &TopicSettings) -> Self {
         let (restarts, deleted_before, configs) =
             (Restarts::default(), BTreeMap::new(), settings.configs.clone());
-        Self { head_offsets: vec![0; partitions as usize], restarts, configs, deleted_before }
+        Self {
+            head_offsets: vec![0; partitions as usize],
+            restarts,
+            gaps: Vec::new(),
+            configs,
+            deleted_before,
+        }
     }
 
     /// What it takes in the controller.
     pub(super) fn bytes(&self) -> u64 {
-        size_of_val(&self.head_offsets[..]) as u64 + bytes_of(&(&self.configs, &self.deleted_before))
+        (size_of_val(&self.head_offsets[..]) + size_of_val(&self.gaps[..])) as u64
+            + bytes_of(&(&self.configs, &self.deleted_before))
     }
 
     pub(super) fn has_deleted_records(&self) -> bool {
@@ -52,6 +65,22 @@ impl Topic {
 
     fn first_offset(&self, partition: u32) -> Option<i64> {
         self.deleted_before.get(&partition).or(self.head_offsets.get(partition as usize)).copied()
+    }
+
+    /// Leaves only those that are new, and gives whether there are any.
+    fn admit_gaps(&self, gaps: &mut Vec<OffsetGap>) -> Result<bool> {
+        let is_sound = |gap: &OffsetGap| {
+            matches!(gap.cause, GapCause::Loss { partition } if partition < self.partitions())
+                && (0..=OffsetGap::MAX_OFFSET).contains(&gap.next_offset)
+        };
+        let mut known = BTreeSet::from_iter(self.gaps.iter().copied());
+        gaps.retain(|gap| known.insert(*gap));
+        if known.len() > MAX_GAPS {
+            return Err(Error::Invalid(format!("a topic can have at most {MAX_GAPS} gaps in its offsets")));
+        }
+        let unsound =
+            || Error::Invalid("a gap needs one of the topic's partitions, and a valid offset".into());
+        gaps.iter().all(is_sound).then_some(!gaps.is_empty()).ok_or_else(unsound)
     }
 
     pub fn partitions(&self) -> u32 {
@@ -121,6 +150,7 @@ impl State {
             head_offsets: topic.head_offsets.clone(),
             expired: self.streams.expired_cuts(stream, now).next().map(|(_, cut)| cut),
             restarts: topic.restarts.clone(),
+            gaps: topic.gaps.clone(),
             settings: TopicSettings { configs: topic.configs.clone(), compaction: stream.compacted.setting },
             first_offsets: (0..topic.partitions()).filter_map(|it| topic.first_offset(it)).collect(),
             cuts: cuts.map(|(_, cut)| cut).collect(),
@@ -182,6 +212,7 @@ impl State {
                 });
                 !firsts.is_empty()
             }
+            TopicChange::AddGaps(gaps) => topic.admit_gaps(gaps)?,
         };
         Ok(is_change.then_some(Record::ChangeTopic(id, change)))
     }
@@ -191,16 +222,21 @@ impl State {
         match change {
             TopicChange::Configure(changes) => configure(&mut topic.configs, &changes),
             TopicChange::DeleteRecords(firsts) => topic.deleted_before.extend(firsts),
+            TopicChange::AddGaps(gaps) => topic.gaps.extend(gaps),
         }
         self.charge_stream(id);
     }
 
     /// For a restored `cluster`, before it replaces the stream's segments.
-    pub(super) fn skip_lost_offsets(&mut self, id: StreamId, cluster: ClusterId) {
-        let last_segment = self.streams.last_segment();
-        if let Some(Topic { head_offsets, restarts, .. }) = &mut self.streams.stream_mut(id).topic {
-            let known = head_offsets.iter().copied().fold(restarts.least_offset_in(last_segment), i64::max);
-            restarts.0.push((last_segment, IdGap::OFFSETS.skip(known as u64, cluster) as i64));
+    pub(super) fn skip_lost_offsets(&mut self, id: StreamId, cluster: ClusterId, now: Timestamp) {
+        let from = EventId { segment: self.streams.last_segment().next(), offset: Offset(0) };
+        if let Some(Topic { head_offsets, restarts, gaps, .. }) = &mut self.streams.stream_mut(id).topic {
+            let earlier = || restarts.gaps().chain(gaps.iter().copied());
+            let known =
+                earlier().map(|it| it.next_offset).chain(head_offsets.iter().copied()).fold(0, i64::max);
+            let restores = earlier().filter(|it| it.cause == GapCause::Restore).count() as u64;
+            let next_offset = IdGap::offset_after_restore(known as u64, restores, cluster, now) as i64;
+            gaps.push(OffsetGap { from, next_offset, cause: GapCause::Restore });
         }
     }
 }

@@ -15,7 +15,7 @@ use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, Partition
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use parking_lot::Mutex;
 
-use super::{Answer, Call, wait_of};
+use super::{Answer, Call, local_state, wait_of};
 use crate::broker::Broker;
 use crate::failure::{Failure, Outcome, error_fields};
 use crate::partition::Followed;
@@ -33,7 +33,7 @@ struct Wanted {
 }
 
 pub async fn fetch(
-    Call { broker, caller, .. }: Call,
+    Call { broker, caller, client_id, .. }: Call,
     request: FetchRequest,
 ) -> Result<Answer<FetchResponse>, Close> {
     // No session is ever begun, so a client that names one must start again without it.
@@ -45,10 +45,12 @@ pub async fn fetch(
     }
     let (env, limit_bytes) = (&broker.env, bytes_of(request.max_bytes));
     let deadline = env.now() + wait_of(request.max_wait_ms);
-    let mut found = Vec::new();
+    let (mut found, is_loader) = (Vec::new(), local_state::is_loader(&client_id));
     for asked in &request.topics {
         let topic = broker.topics.recent_for(&caller, Right::Read, &asked.topic).await;
-        found.extend(asked.partitions.iter().map(|partition| find(&broker, topic.clone(), partition)));
+        found.extend(
+            asked.partitions.iter().map(|partition| find(&broker, topic.clone(), partition, is_loader)),
+        );
     }
     let mut wanted = join_all(found).await;
     let enough = await_records(&wanted, bytes_of(request.min_bytes));
@@ -83,7 +85,12 @@ fn bytes_of(asked: i32) -> usize {
     (asked.max(0) as usize).min(MAX_FETCH_BYTES)
 }
 
-async fn find(broker: &Broker, topic: Outcome<Arc<Topic>>, asked: &FetchPartition) -> Outcome<Wanted> {
+async fn find(
+    broker: &Broker,
+    topic: Outcome<Arc<Topic>>,
+    asked: &FetchPartition,
+    is_loader: bool,
+) -> Outcome<Wanted> {
     let (topic, offset) = (topic?, asked.fetch_offset);
     let partition = topic.partition(asked.partition)?;
     let (followed, head) = (broker.partitions.get(&topic, partition), topic.first_offset(partition));
@@ -94,15 +101,19 @@ async fn find(broker: &Broker, topic: Outcome<Arc<Topic>>, asked: &FetchPartitio
             broker.env.timeout(CATCH_UP_PATIENCE, followed.true_end()).await.ok_or_else(behind)??
         }
     };
-    if !(head..=end).contains(&offset) {
+    if offset < head || (offset > end && offset > followed.next_offset()) {
         return Err(Failure::new(Code::OffsetOutOfRange, "the partition has no such offset"));
     }
+    if is_loader && offset > head {
+        Box::pin(local_state::require_within_backup(broker, &followed, offset)).await?;
+    }
+    let over_gap = is_loader.then(|| local_state::batch_over_gap(&followed, offset)).flatten();
     Ok(Wanted {
         followed,
         head,
         offset,
         limit_bytes: bytes_of(asked.partition_max_bytes),
-        batches: Vec::new(),
+        batches: Vec::from_iter(over_gap.map(|it| it.bytes().clone())),
     })
 }
 
@@ -128,7 +139,8 @@ async fn read(wanted: &mut Outcome<Wanted>, spent: &Mutex<usize>, total_bytes: u
     let Ok(Wanted { followed, offset, limit_bytes, batches, .. }) = wanted else { return };
     let (earlier_bytes, mut own_bytes) = (*spent.lock(), 0);
     // A scan would probably find nothing that fits.
-    if earlier_bytes > total_bytes - total_bytes / 16 && followed.cached_bytes(*offset).is_none() {
+    let is_full = earlier_bytes > total_bytes - total_bytes / 16 && followed.cached_bytes(*offset).is_none();
+    if is_full || !batches.is_empty() {
         return;
     }
     let share = total_bytes.saturating_sub(earlier_bytes).min(*limit_bytes).max(1);
@@ -153,7 +165,7 @@ async fn read(wanted: &mut Outcome<Wanted>, spent: &Mutex<usize>, total_bytes: u
 }
 
 fn answer(index: i32, wanted: Outcome<Wanted>) -> PartitionData {
-    let found = wanted.and_then(|it| Ok((it.followed.known_end()?.unwrap_or(-1), it)));
+    let found = wanted.and_then(|it| Ok((it.followed.known_end()?.map_or(-1, |end| end.max(it.offset)), it)));
     let data = PartitionData::default().with_partition_index(index).with_error_code(error_fields(&found).0);
     let Ok((end, Wanted { head, batches, .. })) = found else { return data.with_high_watermark(-1) };
     data.with_high_watermark(end)

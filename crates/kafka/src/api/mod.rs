@@ -8,6 +8,7 @@ mod fetch;
 mod group_offsets;
 mod groups;
 mod list_offsets;
+mod local_state;
 mod members;
 mod metadata;
 mod produce;

@@ -16,7 +16,7 @@ use std::sync::{Arc, Weak};
 use anabranch_client::{Client, Stream};
 use anabranch_model::{Checksum, Compaction, Error, Result, Segment, StreamMap};
 use anabranch_platform::{Env, Task};
-use anabranch_records::{COORDINATORS_STREAM, Partition};
+use anabranch_records::{COORDINATOR_SHARDS as SHARDS, COORDINATORS_STREAM, Partition};
 use futures::FutureExt;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::BrokerId;
@@ -32,9 +32,6 @@ use crate::cached::Cached;
 use crate::failure::{Failure, Outcome};
 use crate::tuning::{COORDINATOR_SEGMENTS, COORDINATOR_TOMBSTONES_KEPT_FOR, LOAD_PATIENCE};
 use crate::{groups, own_streams, transactions};
-
-/// Stored entries depend on it, so it can never change.
-const SHARDS: u32 = 32;
 
 /// What a coordinator does unasked. It begins once the shard is loaded, and ends with the tenure.
 async fn duties(broker: Arc<Broker>, shard: Arc<Shard>) {

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::ops::Deref;
 
-use anabranch_model::{Error, Event, NewEvent, Result, Timestamp, codec, formats};
-use anabranch_records::{Partition, ROW_HEADER};
+use anabranch_model::{ClusterId, Error, Event, NewEvent, Result, Timestamp, codec, formats};
+use anabranch_records::{LossNotice, Partition, ROW_HEADER};
 use bytes::BytesMut;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -31,6 +31,7 @@ macro_rules! tables {
         #[derive(Default)]
         pub struct Tables {
             $(pub $name: Table<$row>,)*
+            last_loss: LossNotice,
         }
 
         $(impl Row for $row {
@@ -107,8 +108,14 @@ impl<R: Row> Table<R> {
 }
 
 impl Tables {
+    /// Changes with each restore and each accepted loss. A row that names another may have had later versions, which are lost.
+    pub fn history(&self, cluster: ClusterId) -> ClusterId {
+        ClusterId(cluster.0 ^ self.last_loss.0)
+    }
+
     /// It fails for a row that it cannot read, since a coordinator must never answer as if that were not there.
     pub(super) fn apply(&mut self, event: &Event) -> Result<()> {
+        self.last_loss = LossNotice::from_event(event).unwrap_or(self.last_loss);
         let Some([table, key @ ..]) = event.header(ROW_HEADER) else { return Ok(()) };
         self.apply_to(*table, key, (!event.is_tombstone()).then(|| event.payload()))
     }

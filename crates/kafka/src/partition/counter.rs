@@ -1,9 +1,13 @@
 //! Reads one partition, and gives each batch its offsets.
 
-use anabranch_client::{KeyReader, Restarts, Stream};
-use anabranch_model::{EventId, Place, Result, Segment};
-use anabranch_records::{Batch, Sender, StoredBatch};
+use std::sync::Arc;
+
+use anabranch_client::KeyReader;
+use anabranch_model::{Error, EventId, Place, Result, Segment};
+use anabranch_records::{Batch, OffsetCounter, Sender, StoredBatch};
 use serde::{Deserialize, Serialize};
+
+use super::gaps::Gaps;
 
 /// Pairs a place in a partition with the offset at which all its earlier batches end. It stays true for ever.
 ///
@@ -32,59 +36,46 @@ pub struct Counted {
 
 pub struct Counter {
     reader: KeyReader,
-    restarts: Restarts,
-    offset: i64,
+    gaps: Arc<Gaps>,
+    offsets: OffsetCounter,
+    /// The reader's, unless that has just passed a loss.
+    place: Place,
+    losses_passed: u64,
 }
 
 impl Counter {
-    pub fn new(stream: &Stream, restarts: &Restarts, from: Checkpoint, window_bytes: u32) -> Self {
-        let reader = KeyReader::new(stream, from.place, window_bytes);
-        Self { reader, restarts: restarts.clone(), offset: from.offset }
+    pub fn new(gaps: &Arc<Gaps>, from: Checkpoint, window_bytes: u32) -> Self {
+        let (reader, offsets) =
+            (KeyReader::new(&gaps.stream, from.place, window_bytes), gaps.counter(from.offset));
+        Self { reader, gaps: gaps.clone(), offsets, place: from.place, losses_passed: 0 }
     }
 
     /// Just after all that has been returned.
     pub fn reached(&self) -> Checkpoint {
-        Checkpoint { offset: self.offset, place: self.reader.place() }
-    }
-
-    /// Whether it has yet to step over the offsets that a restore has skipped just here.
-    pub fn is_before_gap(&self) -> bool {
-        self.offset < self.least_offset()
-    }
-
-    fn least_offset(&self) -> i64 {
-        self.restarts.least_offset_in(self.reader.place().segment.id)
-    }
-
-    /// An empty batch at the gap's end takes a consumer over it, from wherever inside it the lost records had left it.
-    fn cross_gap(&mut self) -> Option<Counted> {
-        let from = Some(self.reached()).filter(|_| self.is_before_gap())?;
-        self.offset = self.least_offset();
-        Some(Counted {
-            from,
-            batch: Batch::gap(1).at_offset(self.offset - 1),
-            link: None,
-            sender: Sender::default(),
-        })
+        Checkpoint { offset: self.offsets.end(), place: self.place }
     }
 
     /// The next batches of one segment, or none if only the place has moved. Safe to cancel.
     pub async fn next(&mut self) -> Result<Vec<Counted>> {
-        if let Some(gap) = self.cross_gap() {
-            return Ok(vec![gap]);
+        let has_passed_loss = |it: &Self| it.losses_passed < it.reader.losses_passed();
+        let events = if has_passed_loss(self) { Vec::new() } else { self.reader.next().await? };
+        if has_passed_loss(self) {
+            if !Box::pin(self.gaps.are_all()).await? {
+                return Err(Error::Interrupted("a loss has been accepted since counting began".into()));
+            }
+            self.losses_passed = self.reader.losses_passed();
         }
-        let place = self.reader.place();
+        let place = std::mem::replace(&mut self.place, self.reader.place());
         let count = |event: anabranch_client::StoredEvent| {
-            let stored = StoredBatch::from_event(&event)?;
+            let StoredBatch { batch, link, sender, .. } = StoredBatch::from_event(&event)?;
             let segment = Segment { id: event.segment, ..place.segment };
-            let from =
-                Checkpoint { offset: self.offset, place: Place { segment, offset: event.offset, ..place } };
-            let batch = stored.batch.at_offset(stored.first_offset_after(self.offset));
-            self.offset = batch.end_offset();
-            Some(Counted { from, batch, link: stored.link, sender: stored.sender })
+            let from = Checkpoint {
+                offset: self.offsets.end(),
+                place: Place { segment, offset: event.offset, ..place },
+            };
+            let batch = batch.at_offset(self.offsets.count(event.id(), &batch));
+            Some(Counted { from, batch, link, sender })
         };
-        let mut counted = Vec::from_iter(self.reader.next().await?.into_iter().filter_map(count));
-        counted.extend(self.cross_gap());
-        Ok(counted)
+        Ok(events.into_iter().filter_map(count).collect())
     }
 }

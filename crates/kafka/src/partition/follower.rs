@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::Chain;
-use anabranch_model::{Error, Offset, Result, Segment};
+use anabranch_model::{Error, Offset, OffsetGap, Result, Segment};
 use anabranch_platform::Backoff;
 use futures::future::{BoxFuture, Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
@@ -44,11 +44,11 @@ struct Follower {
     saver: Saver,
 }
 
-pub async fn run(context: Arc<Context>, followed: Arc<Followed>) {
+pub async fn run(context: Arc<Context>, followed: Arc<Followed>, gaps: Vec<OffsetGap>) {
     let (env, head) = (context.env.clone(), followed.state.lock().log.head());
     let (store, own) = (context.clone(), followed.clone());
     let mut loading =
-        async move { store.saved.load(&store.env, &own.stream, own.partition).await }.boxed().fuse();
+        async move { store.saved.load(&store.env, &own.stream, own.partition, &gaps).await }.boxed().fuse();
     let saved = env.timeout(CHECKPOINTS_PATIENCE, &mut loading).await.flatten();
     let saved = saved.filter(|saved| saved.end.rank() >= head.rank());
     let from = saved.as_ref().map_or(head, |saved| saved.end);
@@ -126,7 +126,8 @@ impl Follower {
             if std::mem::take(&mut self.is_paused) {
                 self.pipeline.send_again();
             }
-            let whole = state.log.head().offset..reached.offset;
+            let least = followed.gaps.least_offset_at(reached);
+            let whole = least.max(state.log.head().offset)..least.max(reached.offset);
             wanted = wanted.max(self.pipeline.admit(whole, state.probes.done, &env).unwrap_or(0));
             self.send(reached.place.segment, state.probes.begun);
         }
@@ -137,7 +138,13 @@ impl Follower {
         state.log.trim_cache(self.context.share_bytes());
         self.pipeline.trim_producers((state.probes.done > 0).then_some(reached.offset), now, &env);
         if self.loading.is_terminated() {
-            self.saver.save_if_due(&followed, &state.log, &self.pipeline.producers, now);
+            self.saver.save_if_due(
+                &followed,
+                &state.log,
+                &self.pipeline.producers,
+                state.probes.done > 0,
+                now,
+            );
         }
     }
 
@@ -147,9 +154,6 @@ impl Follower {
 
     /// Once all that the probe found has been counted, gives whether that was the end. If not, the segment was sealed.
     fn reach_target(&mut self, Checkpoint { place, .. }: Checkpoint) -> Option<bool> {
-        if self.counter.is_before_gap() {
-            return None;
-        }
         let (segment, end) = self.prober.take_if_counted(place)?;
         // The batch that set the container's link may have expired, or the container may have been restored without one.
         if place.segment.id == segment && self.last_link_at < Some(end.length) {
@@ -166,6 +170,7 @@ impl Follower {
         }
         for batch in counted {
             self.pipeline.note_counted(&batch, &self.context.env);
+            self.saver.note_counted(&batch);
             self.last_link_at = batch.link.map(|_| batch.from.place.offset).or(self.last_link_at);
             self.backoff.reset();
             state.log.add(batch);

@@ -2,6 +2,7 @@
 
 mod counter;
 mod follower;
+mod gaps;
 mod log;
 mod pipeline;
 mod probe;
@@ -18,7 +19,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use anabranch_client::{Client, Restarts, Stream};
+use anabranch_client::{Client, Stream};
 use anabranch_model::{Error, Result, StreamId};
 use anabranch_platform::{Env, Task};
 use anabranch_records::Partition;
@@ -28,6 +29,8 @@ use tokio::sync::futures::Notified;
 
 pub use self::counter::Checkpoint;
 use self::counter::Counter;
+use self::gaps::Gaps;
+pub use self::gaps::empty_batch_before;
 use self::log::Log;
 pub use self::pipeline::Submission;
 use self::producer_pool::ProducerPool;
@@ -35,7 +38,7 @@ pub use self::producers::records_between;
 pub use self::saved::CHECKPOINTS_STREAM;
 #[cfg(test)]
 pub use self::saved::Saved;
-use self::saved::SavedCounts;
+pub use self::saved::SavedCounts;
 use self::scan::KeptScan;
 use crate::bulk::BulkTurns;
 use crate::memory::Pool;
@@ -75,7 +78,7 @@ impl Context {
 pub struct Followed {
     context: Arc<Context>,
     stream: Stream,
-    restarts: Restarts,
+    gaps: Arc<Gaps>,
     partition: Partition,
     state: Mutex<State>,
     /// Wakes the follower.
@@ -125,6 +128,7 @@ impl Partitions {
         let (mut entries, key) = (self.entries.lock(), (topic.stream.id(), partition));
         let (Context { env, memory_bytes, .. }, head) = (&*self.context, topic.head(partition));
         if let Some(entry) = entries.get_mut(&key)
+            && entry.followed.gaps.count >= topic.description.gaps.len()
             && let State { log, failure: None, .. } = &mut *entry.followed.state.lock()
         {
             log.drop_before(head);
@@ -147,9 +151,10 @@ impl Partitions {
         };
         let (stream, state, nudge, changed) =
             (topic.stream.clone(), state.into(), Notify::new(), Notify::new());
-        let (context, restarts) = (self.context.clone(), topic.description.restarts.clone());
-        let followed = Arc::new(Followed { context, stream, restarts, partition, state, nudge, changed });
-        let _follower = env.spawn(follower::run(self.context.clone(), followed.clone()));
+        let (context, gaps) = (self.context.clone(), Gaps::new(&self.context.topics, topic, partition));
+        let followed = Arc::new(Followed { context, stream, gaps, partition, state, nudge, changed });
+        let _follower =
+            env.spawn(follower::run(self.context.clone(), followed.clone(), topic.description.gaps.clone()));
         entries.insert(key, Entry { followed: followed.clone(), used_at: env.now(), _follower });
         followed
     }
@@ -217,7 +222,8 @@ impl Followed {
 
     fn end_after(&self, probe: u64) -> Result<Option<i64>> {
         let state = self.state.lock();
-        state.failure.clone().map_or(Ok((state.probes.done >= probe).then_some(state.log.end.offset)), Err)
+        let end = (state.probes.done >= probe).then(|| self.gaps.shown_end(state.log.end));
+        state.failure.clone().map_or(Ok(end), Err)
     }
 
     pub fn changed(&self) -> Notified<'_> {
@@ -225,7 +231,7 @@ impl Followed {
     }
 
     fn counter(&self, from: Checkpoint, window_bytes: u32) -> Counter {
-        Counter::new(&self.stream, &self.restarts, from, window_bytes)
+        Counter::new(&self.gaps, from, window_bytes)
     }
 
     fn fail(&self, error: Error) {

@@ -4,7 +4,9 @@
 //! is missing, cannot be read or is in another format is done without.
 
 use anabranch_client::{Client, Stream, Writer};
-use anabranch_model::{Compaction, Event, Position, Result, StreamName, Timestamp, codec, formats};
+use anabranch_model::{
+    Compaction, Event, NewEvent, OffsetGap, Position, Result, StreamName, Timestamp, codec, formats,
+};
 use anabranch_platform::{Backoff, Env};
 use anabranch_records::Partition;
 use bytes::BytesMut;
@@ -21,6 +23,8 @@ pub const CHECKPOINTS_STREAM: &str = "kafka-listeners.checkpoints";
 const VERSION: u8 = formats::CHECKPOINTS.version;
 /// A look-up reads through one of them.
 const SEGMENTS: u32 = 8;
+/// Has the number of the topic's gaps that its listener knew of, if there were any.
+const GAPS_HEADER: &str = "gaps";
 
 #[derive(Serialize, Deserialize)]
 pub struct Saved {
@@ -29,6 +33,21 @@ pub struct Saved {
     pub stretches: Vec<Stretch>,
     pub end: Checkpoint,
     pub producers: Producers,
+}
+
+impl Saved {
+    /// For a gap that was added after it was counted. What lies behind that stays only if it is known to count the same.
+    fn forget_behind(mut self, gap: &OffsetGap) -> Option<Self> {
+        if gap.from <= self.end.rank() && self.end.offset <= gap.next_offset {
+            self.stretches.retain(|it| it.from.rank() < gap.from);
+            self.end = self.stretches.last()?.from;
+        }
+        Some(self)
+    }
+
+    pub fn checkpoints(&self) -> impl Iterator<Item = Checkpoint> {
+        self.stretches.iter().map(|it| it.from).chain([self.end])
+    }
 }
 
 pub struct SavedCounts {
@@ -42,30 +61,45 @@ impl SavedCounts {
     }
 
     /// It waits for as long as the store does not answer.
-    pub async fn load(&self, env: &Env, topic: &Stream, partition: Partition) -> Option<Saved> {
+    pub async fn load(
+        &self,
+        env: &Env,
+        topic: &Stream,
+        partition: Partition,
+        gaps: &[OffsetGap],
+    ) -> Option<Saved> {
         let mut backoff = Backoff::default();
         loop {
-            match self.try_to_load(topic, partition).await {
+            match self.try_to_load(topic, partition, gaps).await {
                 Err(error) if !error.is_refusal() => backoff.wait(env).await,
                 loaded => return loaded.ok().flatten(),
             }
         }
     }
 
-    async fn try_to_load(&self, topic: &Stream, partition: Partition) -> Result<Option<Saved>> {
+    pub async fn try_to_load(
+        &self,
+        topic: &Stream,
+        partition: Partition,
+        gaps: &[OffsetGap],
+    ) -> Result<Option<Saved>> {
         let event =
             self.client.stream(CHECKPOINTS_STREAM).await?.latest(key(topic.name(), partition)).await?;
-        let Some([VERSION, encoded @ ..]) = event.as_ref().map(|event| event.payload()) else {
+        let Some(event) = event else { return Ok(None) };
+        let known = event.header(GAPS_HEADER).and_then(|it| it.try_into().ok()).map_or(0, u32::from_le_bytes);
+        let (Some(new_gaps), [VERSION, encoded @ ..]) = (gaps.get(known as usize..), event.payload()) else {
             return Ok(None);
         };
         let saved: Saved = codec::decode(encoded)?;
         topic.require_position(&saved.position).await?;
-        let checkpoints = || saved.stretches.iter().map(|it| it.from).chain([saved.end]);
         let is_sound = !saved.stretches.is_empty()
             && saved.position.places == [saved.end.place]
-            && checkpoints().all(|it| it.place.range == partition.keys() && it.offset >= 0)
-            && checkpoints().is_sorted_by(|it, next| it.offset <= next.offset && it.rank() <= next.rank());
-        Ok(is_sound.then_some(saved))
+            && saved.checkpoints().all(|it| it.place.range == partition.keys() && it.offset >= 0)
+            && saved
+                .checkpoints()
+                .is_sorted_by(|it, next| it.offset <= next.offset && it.rank() <= next.rank());
+        let mut new_gaps = new_gaps.iter().filter(|gap| gap.is_in(partition.index()));
+        Ok(is_sound.then_some(saved).and_then(|saved| new_gaps.try_fold(saved, Saved::forget_behind)))
     }
 
     pub fn encode(&self, topic: &Stream, log: &Log, producers: &Producers) -> Vec<u8> {
@@ -76,13 +110,29 @@ impl SavedCounts {
         codec::encode_versioned(VERSION, &saved)
     }
 
-    pub async fn save(&self, topic: &StreamName, partition: Partition, encoded: Vec<u8>) -> Result<()> {
+    pub async fn save(
+        &self,
+        env: &Env,
+        topic: &StreamName,
+        partition: Partition,
+        encoded: &[u8],
+        gaps: usize,
+    ) -> Result<()> {
+        let (key, count) = (key(topic, partition), (gaps as u32).to_le_bytes());
+        let header = (gaps > 0).then_some((GAPS_HEADER, &count[..]));
+        let event = NewEvent {
+            key: key.as_bytes(),
+            payload: Some(encoded),
+            headers: header.as_slice(),
+            time: env.wall_clock(),
+        };
+        let event = event.encode(&mut BytesMut::new())?;
         let mut slot = self.writer.lock().await;
         let mut writer = match slot.take() {
             Some(writer) => writer,
             None => self.open_or_create().await?.writer(),
         };
-        let acknowledged = writer.write(key(topic, partition), encoded).await?;
+        let acknowledged = writer.write_event(event).await?;
         *slot = Some(writer);
         drop(slot);
         acknowledged.await

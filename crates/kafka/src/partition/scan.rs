@@ -9,6 +9,7 @@ use anabranch_model::{Error, Result};
 use anabranch_records::{Batch, Record};
 
 use super::counter::{Checkpoint, Counted, Counter};
+use super::gaps::empty_batch_before;
 use super::{Followed, State};
 use crate::memory::Room;
 use crate::tuning::{SCAN_KEPT_FOR, SCAN_WINDOW_BYTES};
@@ -31,7 +32,7 @@ impl Scan {
     }
 
     fn is_before(&self, end: Checkpoint) -> bool {
-        let (reached, has_more) = (self.reached(), !self.ahead.is_empty() || self.counter.is_before_gap());
+        let (reached, has_more) = (self.reached(), !self.ahead.is_empty());
         reached.offset < end.offset && (reached.rank() < end.rank() || has_more)
     }
 }
@@ -44,7 +45,22 @@ impl Followed {
 
     /// Hands over whole batches, from the one that has this offset, until `take` wants no more or the end is reached.
     /// It may be cancelled, and the next call then goes on from where this had got to.
+    ///
+    /// Some clients mishandle a batch without records, so there is one only if no record lies between the offset and the end.
     pub async fn read(&self, offset: i64, mut take: impl FnMut(&Batch) -> bool) -> Result<()> {
+        let (end, mut has_records) = (self.gaps.shown_end(self.state.lock().log.end), false);
+        let take_records = |batch: &Batch| {
+            has_records |= !batch.is_empty();
+            batch.is_empty() || take(batch)
+        };
+        self.read_stored(offset, take_records).await?;
+        if !has_records && offset < end && end == self.gaps.shown_end(self.state.lock().log.end) {
+            take(&empty_batch_before(end));
+        }
+        Ok(())
+    }
+
+    async fn read_stored(&self, offset: i64, mut take: impl FnMut(&Batch) -> bool) -> Result<()> {
         let (mut scan, end) = {
             let State { log, scans, .. } = &mut *self.state.lock();
             let kept = scans.extract_if(.., |it| it.scan.reached().offset == offset).next();

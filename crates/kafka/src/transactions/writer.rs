@@ -16,8 +16,8 @@ use std::sync::Arc;
 use anabranch_client::{Chain, Mark};
 use anabranch_model::{Segment, TxnId};
 use anabranch_records::{Batch, Partition, StoredBatch};
-use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
+use futures::{FutureExt, TryFutureExt};
 use kafka_protocol::ResponseError as Code;
 use parking_lot::Mutex;
 
@@ -160,7 +160,8 @@ impl Writes {
         // A topic that is not followed yet may have been deleted long ago, and would spoil the transaction.
         let unknown = followed.iter().filter(|it| !matches!(it.known_end(), Ok(Some(_))));
         try_join_all(unknown.map(|it| it.true_end())).await?;
-        let ends = async { Ok(try_join_all(followed.iter().map(|it| it.true_end())).await?) };
+        let ends = followed.iter().map(|it| it.true_end().map_ok(|_| it.next_offset()));
+        let ends = async { Ok(try_join_all(ends).await?) };
         let enlisted = remote::enlist(broker, &self.id, request).map(|it| it.map_err(for_producer));
         let (enlisted, ends) = futures::try_join!(enlisted, ends)?;
         let grant = |((segment, first_sequence), least_offset)| Grant {

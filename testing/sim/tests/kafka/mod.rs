@@ -7,6 +7,7 @@ mod groups;
 mod handovers;
 mod late_requests;
 mod limits;
+mod losses;
 mod made_again;
 mod native;
 mod offsets;

@@ -64,6 +64,48 @@ fn a_restored_topic_gives_no_offset_twice_and_a_consumer_that_was_past_the_backu
     });
 }
 
+#[test]
+fn a_restored_partition_ends_at_its_last_record_and_a_consumer_beyond_that_waits() {
+    World::run(1, async |world| {
+        let old = Deployment::start(&world, with_listeners()).await;
+        let client = old.client().await;
+        client.create_topic(TOPIC, 1, None, Default::default()).await.unwrap();
+        produce(&old, "kept").await;
+        let site = promoted(&old, &back_up(&old, &client).await).await;
+        let mut connection = connect(&site).await;
+        assert_eq!(connection.offset_at(TOPIC, 0, -1).await.unwrap(), Ok(1));
+        for offset in [1, 3, 1 << 44] {
+            let fetched = connection.fetch(&fetch_request(TOPIC, 0, offset, 1)).await.unwrap().unwrap();
+            assert!(fetched.bytes.is_empty());
+        }
+        // It follows from the clock, so a later restore's is higher.
+        let (offset, now) = (produce(&site, "new").await, world.env().wall_clock().0 as i64);
+        assert!((2 * (now - 600_000_000)..2 * now).contains(&offset), "{offset} at {now}");
+    });
+}
+
+#[test]
+fn kafka_streams_is_made_to_drop_a_store_that_is_newer_than_the_backup() {
+    World::run(1, async |world| {
+        let old = Deployment::start(&world, with_listeners()).await;
+        let client = old.client().await;
+        client.create_topic(TOPIC, 1, None, Default::default()).await.unwrap();
+        produce(&old, "kept").await;
+        let site = promoted(&old, &back_up(&old, &client).await).await;
+        let mut loader = connect(&site).await;
+        loader.client_id = Some("count-1-StateUpdater-1-restore-consumer".into());
+        let end = loader.offset_at(TOPIC, 0, -1).await.unwrap().unwrap();
+        let mut next_after = async |offset| {
+            loader.fetch(&fetch_request(TOPIC, 0, offset, 1)).await.unwrap().map(|it| it.next_offset())
+        };
+        let out_of_range = Err(kafka_protocol::ResponseError::OffsetOutOfRange);
+        assert_eq!([next_after(0).await, next_after(1).await], [Ok(Some(1)), Ok(Some(end))]);
+        assert_eq!([next_after(2).await, next_after(end).await], [out_of_range, Ok(None)]);
+        assert_eq!(produce(&site, "new").await, end);
+        assert_eq!([next_after(1).await, next_after(2).await], [Ok(Some(end + 1)), out_of_range]);
+    });
+}
+
 /// A native writer's record does not say where it belongs, so every count must know of the gap.
 #[test]
 fn offsets_after_a_restore_stay_when_the_records_before_them_expire() {

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_model::{Compaction, Position, Retention, SegmentId, StreamId, StreamMap, StreamName};
+use anabranch_model::{
+    Compaction, EventId, GapCause, Offset, OffsetGap, Position, Retention, SegmentId, StreamId, StreamMap,
+    StreamName,
+};
 use serde::{Deserialize, Serialize};
 
 use super::RequestId;
@@ -26,6 +29,8 @@ pub struct TopicDescription {
     /// A later cut before which all has expired, if the head can move now.
     pub expired: Option<Position>,
     pub restarts: Restarts,
+    /// In the order in which they were added. None is ever removed.
+    pub gaps: Vec<OffsetGap>,
     pub settings: TopicSettings,
     /// Where each partition begins for Kafka's clients. That is past the head if they have deleted records.
     pub first_offsets: Vec<i64>,
@@ -55,10 +60,12 @@ pub enum TopicChange {
     Configure(BTreeMap<String, Option<String>>),
     /// Raises each of these partitions' first offsets.
     DeleteRecords(BTreeMap<u32, i64>),
+    /// Comes before losses are accepted, and says where offsets go on behind them.
+    AddGaps(Vec<OffsetGap>),
 }
 
-/// Where a topic's offsets went on after each restore, oldest first: the last segment from before it, and the least offset
-/// of any record in a later one. The offsets that were skipped include all that the original gave out after its backup.
+/// The gaps of restores by release 0.4.0, oldest first: the last segment from before each, and the least offset of any record
+/// in a later one. That release showed such an offset as a partition's end at once, and an end never goes back.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Restarts(pub Vec<(SegmentId, i64)>);
 
@@ -66,9 +73,21 @@ impl Restarts {
     pub fn least_offset_in(&self, segment: SegmentId) -> i64 {
         self.0.iter().rfind(|(last_before, _)| *last_before < segment).map_or(0, |(_, offset)| *offset)
     }
+
+    pub fn gaps(&self) -> impl Iterator<Item = OffsetGap> {
+        self.0.iter().map(|&(last_before, next_offset)| OffsetGap {
+            from: EventId { segment: last_before.next(), offset: Offset(0) },
+            next_offset,
+            cause: GapCause::Restore,
+        })
+    }
 }
 
 impl TopicDescription {
+    pub fn all_gaps(&self) -> impl Iterator<Item = OffsetGap> {
+        self.restarts.gaps().chain(self.gaps.iter().copied())
+    }
+
     pub fn partitions(&self) -> u32 {
         self.head_offsets.len() as u32
     }

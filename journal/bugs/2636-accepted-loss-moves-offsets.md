@@ -1,0 +1,7 @@
+# Bug 2636: an accepted loss moved a topic's offsets, and groups skipped sound records
+
+An independent test accepted the loss of one object. A native writer's later records moved down, and in another topic new records got the lost ones' offsets. Groups skipped both without an error.
+Only the next batch's stored offset bridged a hole. A native batch has none, and a hole at the end has no next batch.
+
+Accepting a loss now first records [where each partition's offsets go on](../kafka-gaps.md#behind-an-accepted-loss). That adds to the controller's format, so it is refused until an upgrade is finalised. Topics with native or transactional writers save checkpoints sooner.
+The tests in `testing/sim/tests/kafka/losses.rs` show it.
