@@ -1,18 +1,25 @@
 # Bug 2373: an event for a running copy of a cluster was stored in the original
 
-It is **open**, and a wrong answer: it breaks S22. The original lost nothing. `anabranch-sim copies --seed 840210008` shows it at d1ce113b, and it was the only failure in 3,700 seeds of that scenario.
+It broke S22. `anabranch-sim copies --seed 840210008` showed it at d1ce113b, as the only failure in 3,700 seeds of that scenario. An independent test then showed that it loses data: see bugs [2655](2655-copys-client-deletes-the-originals-streams.md), [2656](2656-node-wait-answers-for-the-original.md) and [2657](2657-copys-listener-joins-the-original.md).
 
 ## How it showed
 
-A copy of a cluster's disks started beside its running original, on one network. A client that had only the copy's addresses wrote an event, and the original's final read had it.
-
-The copy's `host-1` had not registered yet. Its leader declared that host down at 12.093 s, and moved its container at 12.173 s. The event's time is 12.179 s.
+A copy of a cluster's disks started beside its running original, on one network, and its controller came up before some of its hosts. Clients that had only the copy's addresses wrote to the original, and stayed there if its routes had the higher version.
 
 ## Cause
 
-It was found in the check's last minutes, and is **inferred**. The copy's state still has the address of the original's `host-1`, and its routes probably gave that to the client before the move.
-Both clusters have one id, so neither the client nor the original's host can tell. Whether 0.3.0 does the same was not tried.
+The first guess was that the first assignment lists every host at its stored address. It does not: it already waited until each of those had reported or been declared down.
+But a host that a leader has never heard counted as one that had *fallen silent*. So once it was declared down it came back into the routes as a [stranded owner](1980-owner-with-a-quorum-leaves-the-routes.md), at the original's address, until another host served its containers.
 
-## What a fix needs
+## Fix
 
-A leader should give clients no address of a host that it has not itself heard from under its own registry. Trace the client's routes at this seed first.
+One set, `UnprovenHosts`, has the addresses that a leader found when it began. No host is told one, be it as a host that is up, a stranded owner or a new host. A report from an address proves it, and a report from a host that already has an assignment proves the whole placement. [The options](../unproven-hosts.md) are in the journal.
+It is all in the leader, so it protects clients of every release.
+
+## Cost
+
+If the leader and every host that it reaches have restarted at once, a silent owner leaves the routes at once. Nothing could tell that from a copy.
+
+## Tests
+
+`a_copys_routes_never_name_a_host_of_the_original`, `an_event_for_a_copy_is_not_stored_in_the_original`, `a_new_leader_keeps_a_stranded_owner_unless_every_host_has_begun_afresh_as_in_a_copy` and `a_host_that_registered_before_its_leader_began_is_placed_only_once_it_has_reported`.

@@ -83,3 +83,9 @@ fn an_original_keeps_its_storage_after_it_has_met_a_copys_badge() {
     let copies = SCENARIOS.iter().find(|scenario| scenario.name == "copies").unwrap();
     copies.run_seed(7_008_816).unwrap();
 }
+
+#[test]
+fn an_event_for_a_copy_is_not_stored_in_the_original() {
+    let copies = SCENARIOS.iter().find(|scenario| scenario.name == "copies").unwrap();
+    copies.run_seed(840_210_008).unwrap();
+}

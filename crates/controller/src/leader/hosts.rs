@@ -11,13 +11,16 @@ use anabranch_wire::calls::health::{Component, Verdict};
 use anabranch_wire::calls::orders::{HostReport, Phase};
 use futures::FutureExt;
 use futures::future::join;
+use tokio::sync::watch;
 
 use super::confirmation::{ControlGroup, Suspicion};
 use super::controllers::Controllers;
 use super::delays::DelayPublisher;
-use super::monitor::{Heard, HostEvent, HostEvents, Monitor, find_hosts, zones_of};
+use super::monitor::{HostEvent, HostEvents, Monitor, find_hosts, zones_of};
 use super::{ControllerContext, Leader};
-use crate::policy::{ContainerPlacer, Health, HotContainers, Meter, Quarantine, SegmentPlacer};
+use crate::policy::{
+    ContainerPlacer, Health, HotContainers, Meter, Quarantine, SegmentPlacer, UnprovenHosts,
+};
 use crate::state::{Placement, PlacementChange, Record, SeatChange, State};
 use crate::tuning::{JUDGEMENT_PAUSE_PER_HOST, PLACEMENT_PAUSE_PER_HOST};
 
@@ -38,7 +41,8 @@ pub struct Hosts {
     pub spread: SegmentPlacer,
     pub controllers: Controllers,
     monitors: BTreeMap<NodeName, Task>,
-    heard: Heard,
+    /// The monitors' copy of the placer's. `None` until the registry has been listed.
+    unproven: Option<watch::Sender<UnprovenHosts>>,
     /// The containers that each host last said it serves.
     serving: BTreeMap<NodeName, Vec<ContainerId>>,
     events: HostEvents,
@@ -85,7 +89,7 @@ impl Hosts {
             meter,
             controllers: Controllers::follow(context),
             monitors: BTreeMap::new(),
-            heard: Heard::default(),
+            unproven: None,
             serving: BTreeMap::new(),
             _finder: context.env.spawn(find_hosts(context.clone(), events.clone())),
             events,
@@ -170,12 +174,17 @@ impl Leader {
             self.context.env.count("host_removed");
             self.propose(Record::Placement(PlacementChange::HostRemoved(host)));
         }
+        let list_unproven = || {
+            let registered = records.iter().map(|it| &it.address);
+            self.hosts.placer.unproven = UnprovenHosts::new(&self.journal.state().placement, registered);
+            watch::Sender::new(self.hosts.placer.unproven.clone())
+        };
+        let unproven = self.hosts.unproven.get_or_insert_with(list_unproven).subscribe();
         for record in records {
             let (host, peer) = (record.name.clone(), self.context.peers.node(&record.name, &record.address));
             if self.hosts.placer.enrol(record) {
                 let (context, events, assign) =
                     (self.context.clone(), self.hosts.events.clone(), self.order_senders.assignments());
-                let heard = self.hosts.heard.clone();
                 let news = self.hosts.delays.keep_told(&self.context.env, peer.clone());
                 let monitor = Monitor {
                     context,
@@ -185,7 +194,7 @@ impl Leader {
                     host: host.clone(),
                     peer,
                     assign,
-                    heard,
+                    unproven: unproven.clone(),
                 };
                 self.hosts
                     .monitors
@@ -202,6 +211,7 @@ impl Leader {
         HostReport {
             host,
             boot,
+            assigned,
             lost_leader,
             containers,
             ready_for,
@@ -216,6 +226,7 @@ impl Leader {
         }: HostReport,
     ) {
         lost_leader.into_iter().for_each(|lost| self.on_lost_leader(&host, lost));
+        self.prove_hosts(&host, assigned > 0);
         let is_new_boot = self.state().placement.boots.get(&host) != Some(&boot);
         if self.context.env.is_secure() && is_new_boot && self.may_place() {
             self.propose(Record::Placement(PlacementChange::HostBooted(host.clone(), boot)));
@@ -247,6 +258,14 @@ impl Leader {
         let has_changed = self.hosts.placer.note_report(&host, containers, self.now);
         if self.hosts.placer.record_readiness(&host, ready_for, out_of_reach, self.now) || has_changed {
             self.hosts.placement.is_wanted = true;
+        }
+    }
+
+    fn prove_hosts(&mut self, reporter: &NodeName, has_assignment: bool) {
+        let Hosts { placer, unproven: Some(monitors), .. } = &mut self.hosts else { return };
+        let Some(address) = placer.record_of(reporter).map(|it| it.address.clone()) else { return };
+        if placer.unproven.note_report(&address, has_assignment, &self.journal.state().placement) {
+            monitors.send_replace(placer.unproven.clone());
         }
     }
 

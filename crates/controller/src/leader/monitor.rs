@@ -1,6 +1,5 @@
 //! The tasks that find hosts, listen to them and keep them told of their containers.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -18,7 +17,7 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use tokio::sync::{mpsc, watch};
 
 use super::ControllerContext;
-use crate::policy::Zones;
+use crate::policy::{UnprovenHosts, Zones};
 use crate::tuning::LINK_REPORT_TICKS;
 
 pub const REPORT_WINDOW_BYTES: u32 = 1 << 20;
@@ -37,9 +36,6 @@ pub enum HostEvent {
 }
 
 pub type HostEvents = mpsc::UnboundedSender<HostEvent>;
-
-/// The hosts that have reported to this leader, each with the address at which it did.
-pub type Heard = watch::Sender<BTreeSet<(NodeName, Address)>>;
 
 /// All the hosts in the registry, now and after each change. Only the boots that it names take this controller's calls.
 pub fn host_records(context: ControllerContext) -> impl Stream<Item = Vec<HostRecord>> {
@@ -112,7 +108,7 @@ pub struct Monitor {
     pub host: NodeName,
     pub peer: Peer,
     pub assign: watch::Receiver<Arc<Assign>>,
-    pub heard: Heard,
+    pub unproven: watch::Receiver<UnprovenHosts>,
 }
 
 impl Monitor {
@@ -159,9 +155,8 @@ impl Monitor {
         while let Some(Ok((report, _))) = next.filter(|it| it.as_ref().is_ok_and(|it| it.0.host == self.host))
         {
             heard = true;
-            self.heard
-                .send_if_modified(|hosts| hosts.insert((self.host.clone(), self.peer.address().clone())));
-            let (mut others, is_first) = (self.heard.subscribe(), report.assigned == 0);
+            // A host that has an assignment proves the placement by that.
+            let is_first = report.assigned == 0;
             if report.assigned < self.assign.borrow().version && assigning.is_terminated() {
                 self.assign.mark_changed();
             }
@@ -171,12 +166,13 @@ impl Monitor {
                 tokio::select! {
                     biased;
                     Ok(()) = self.assign.changed(), if assigning.is_terminated() => {
-                        if !is_first || self.names_only_known_hosts() {
+                        let assign = self.assign.borrow().clone();
+                        if !is_first || !self.unproven.borrow().are_named_by(&assign) {
                             env.count("assignment_sent");
-                            assigning = self.peer.call(&**self.assign.borrow()).fuse();
+                            assigning = self.peer.call(&*assign).fuse();
                         }
                     }
-                    Ok(()) = others.changed(), if is_first => self.assign.mark_changed(),
+                    Ok(()) = self.unproven.changed(), if is_first => self.assign.mark_changed(),
                     () = self.context.continuity.await_change_for(boot, told.unbroken_since) => {
                         told = self.tell_continuity(boot, told);
                     }
@@ -197,13 +193,5 @@ impl Monitor {
             drop(self.peer.call(&SetContinuity { host, continuity }));
         }
         continuity
-    }
-
-    /// A cluster that is restored from a backup begins with a placement that names the original's hosts, to which its
-    /// own would relay and send clients. So a host's first assignment waits until each host in it has been heard, or
-    /// declared down.
-    fn names_only_known_hosts(&self) -> bool {
-        let heard = self.heard.borrow();
-        self.assign.borrow().hosts.iter().all(|it| heard.contains(&(it.host.clone(), it.address.clone())))
     }
 }

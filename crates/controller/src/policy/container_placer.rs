@@ -26,7 +26,7 @@ use self::homecomings::Homecomings;
 use self::moves::Outage;
 use self::ranking::Loads;
 use super::flap_damping::FlapDamping;
-use super::{SegmentPlacer, stand_ins};
+use super::{SegmentPlacer, UnprovenHosts, stand_ins};
 use crate::Settings;
 use crate::state::{ContainerAssignment, Placement, PlacementChange, SeatChange};
 use crate::tuning::{LONGEST_OUTAGE_BY_OVERLOAD, REGISTRY_ELECTION_TAKES, STEADY_REPORTS_SPAN};
@@ -54,6 +54,7 @@ pub struct ContainerPlacer {
     pub shortage_grace: Duration,
     /// The hosts that had long been silent toward this controller when it took over. They have had their time to answer.
     pub unheard_before: BTreeSet<NodeName>,
+    pub unproven: UnprovenHosts,
     settings: Settings,
     /// The number of each host's failure domain. `None` while the stand-ins have yet to follow a change of the hosts.
     domains: Option<BTreeMap<NodeName, usize>>,
@@ -156,6 +157,7 @@ impl ContainerPlacer {
             lost_log_servers: BTreeMap::new(),
             shortage_grace: Duration::ZERO,
             unheard_before: BTreeSet::new(),
+            unproven: UnprovenHosts::default(),
             settings: settings.clone(),
             domains: None,
             with_controllers: BTreeSet::new(),
@@ -575,7 +577,11 @@ impl ContainerPlacer {
         now: Instant,
     ) -> Option<(NodeName, Address)> {
         let host = seat.stranded_owner.as_ref().map_or(&seat.host, |(host, _)| host);
+        // One that an earlier leader has named stays for as long as a host's report may yet prove it.
+        let may_be_proved =
+            || seat.stranded_owner.is_some() && placement.hosts.values().any(|it| self.unproven.contains(it));
         let is_stranded = self.may_serve_unheard(host, placement, now)
+            && (!self.unproven.contains(&self.contacts[host].record.address) || may_be_proved())
             && !matches!(self.phase(container, seat), Some(Phase::Serving | Phase::Halted(_)));
         is_stranded.then(|| (host.clone(), self.contacts[host].record.address.clone()))
     }
@@ -591,7 +597,7 @@ impl ContainerPlacer {
         placement.seats.values().for_each(|seat| *homed.entry(&seat.preferred_host).or_default() += 1);
         let arrived = |contact: &&Contact| {
             let HostRecord { name, address, containers, .. } = &contact.record;
-            homed.get(name).copied().unwrap_or(0) < *containers
+            (homed.get(name).copied().unwrap_or(0) < *containers && self.unproven.may_place(address))
                 || (self.is_in_touch(name) && placement.hosts.get(name) != Some(address))
         };
         self.contacts.values().find(arrived).map(Contact::announce)

@@ -23,6 +23,7 @@ mod subsets;
 #[cfg(test)]
 mod tests;
 mod timers;
+mod unproven_hosts;
 mod zones;
 
 pub use autoscale::{Autoscaler, Sample};
@@ -42,4 +43,5 @@ pub use segment_placer::{Containers, SegmentPlacer};
 pub use stragglers::{Relief, Stragglers};
 pub use subsets::Subsets;
 pub use timers::Timers;
+pub use unproven_hosts::UnprovenHosts;
 pub use zones::Zones;

@@ -138,6 +138,12 @@ impl Placement {
         self.hosts.keys().chain(self.down_since.keys())
     }
 
+    /// All that clients may be sent to: those of the hosts that are up, and of stranded owners.
+    pub fn addresses(&self) -> impl Iterator<Item = &Address> {
+        let stranded = self.seats.values().flat_map(|seat| &seat.stranded_owner);
+        self.hosts.values().chain(stranded.map(|(_, address)| address))
+    }
+
     /// The containers that should have segments: all but those whose home is removed, or down for `retire_time`.
     pub fn in_use(&self, now: Uptime, retire_time: Duration) -> Vec<ContainerId> {
         let retired = |preferred_host| {

@@ -1,6 +1,7 @@
 //! A whole cluster is copied from snapshots while it runs, and the copy is started where it can reach the original.
 
 mod claims;
+mod clients;
 mod foreign;
 mod forks;
 mod strays;

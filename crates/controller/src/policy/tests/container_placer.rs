@@ -7,7 +7,7 @@ use anabranch_wire::calls::orders::{ContainerReport, Phase};
 use anabranch_world::World;
 
 use crate::Settings;
-use crate::policy::{ContainerPlacer, Relief, SegmentPlacer};
+use crate::policy::{ContainerPlacer, Relief, SegmentPlacer, UnprovenHosts};
 use crate::state::{Placement, PlacementChange, SeatChange, Uptime};
 
 /// Hosts a, b and c, each serving the container of its own number.
@@ -204,6 +204,49 @@ fn clients_keep_to_an_owner_that_is_only_silent_until_another_host_serves() {
     hosts.report("b", &[(0, 2, Phase::Serving), (1, 1, Phase::Serving)]);
     assert!(hosts.placer.needs_a_move(&hosts.placement, hosts.now), "a full log would keep the old routes");
     assert_eq!((hosts.after(0), stranded(&hosts)), (vec![], None));
+}
+
+/// Its placement has "a" as the stranded owner of container 0, and no host has reported to it.
+fn new_leader_with_a_stranded_owner() -> Hosts {
+    let mut hosts = Hosts::new();
+    hosts.now += Duration::from_secs(1);
+    hosts.condemn("a");
+    hosts.after(0);
+    let records = Vec::from_iter(hosts.placer.records().cloned());
+    hosts.placer = ContainerPlacer::new(&Settings::default(), hosts.now);
+    hosts.placer.unproven = UnprovenHosts::new(&hosts.placement, records.iter().map(|it| &it.address));
+    records.into_iter().for_each(|record| _ = hosts.placer.enrol(record));
+    hosts
+}
+
+#[test]
+fn a_new_leader_keeps_a_stranded_owner_unless_every_host_has_begun_afresh_as_in_a_copy() {
+    for has_assignment in [true, false] {
+        let mut hosts = new_leader_with_a_stranded_owner();
+        let stranded = [(1, "b", false), (2, "c", has_assignment)].map(|(own, host, has_assignment)| {
+            let address = format!("{host}:1").parse().unwrap();
+            hosts.placer.unproven.note_report(&address, has_assignment, &hosts.placement);
+            hosts.report(host, &[(own, 1, Phase::Serving)]);
+            hosts.after(0);
+            hosts.placement.seats[&ContainerId(0)].stranded_owner.is_some()
+        });
+        assert_eq!(stranded, [true, has_assignment]);
+    }
+}
+
+#[test]
+fn a_host_that_registered_before_its_leader_began_is_placed_only_once_it_has_reported() {
+    let mut hosts = Hosts::new();
+    let first = hosts.placer.record_of(&name("a")).unwrap().clone();
+    let record = HostRecord { name: name("d"), address: "d:1".parse().unwrap(), ..first };
+    hosts.placer.unproven = UnprovenHosts::new(&hosts.placement, [&record.address].into_iter());
+    hosts.placer.enrol(record.clone());
+    hosts.after(0);
+    assert!(!hosts.placement.hosts.contains_key(&record.name));
+    hosts.placer.unproven.note_report(&record.address, false, &hosts.placement);
+    hosts.report("d", &[]);
+    hosts.after(0);
+    assert!(hosts.placement.hosts.contains_key(&record.name));
 }
 
 #[test]
