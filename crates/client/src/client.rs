@@ -291,6 +291,18 @@ impl Client {
         self.hosts.fetch_routes().await
     }
 
+    /// For a Kafka listener: the time by which things expire, which no one machine's clock can bring forward.
+    #[doc(hidden)]
+    pub fn time_bounds(&self) -> crate::TimeBounds {
+        self.hosts.time_bounds(self.hosts.env.wall_clock())
+    }
+
+    /// The same, once the hosts' clocks have been read. Only the first call waits.
+    #[doc(hidden)]
+    pub async fn checked_time_bounds(&self) -> crate::TimeBounds {
+        self.hosts.checked_time_bounds().await
+    }
+
     async fn open(&self, name: &str, deadline: Option<Duration>) -> Result<Stream> {
         let name = name.parse()?;
         let (map, kind) = crate::topic::open_either(&self.hosts, &name, deadline).await?;

@@ -98,4 +98,5 @@ pub use {
     append::{Chain, ChainedEvent, ChainedTransaction, Closed},
     offset_gaps::KnownOffsets,
     reader::KeyReader,
+    transport::TimeBounds,
 };

@@ -358,3 +358,8 @@ pub const TRACE_AFTER: Duration = Duration::from_secs(5);
 pub const LONGEST_TRACE_PAUSE: Duration = Duration::from_secs(120);
 /// A host whose answer is late is looked up again, but only this often, since an overload makes all its clients do so.
 pub const ADDRESS_TRUSTED_FOR: Duration = Duration::from_secs(5);
+
+/// A client whose clock is so close to the hosts' lets things expire by its own. Reading theirs can err by half of its patience.
+pub const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(2);
+/// A jump of all the hosts' clocks must last at least so long before anything expires by it. A reading can cost three connections.
+pub const CLOCKS_READ_EVERY: Duration = Duration::from_secs(600);

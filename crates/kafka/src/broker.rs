@@ -7,7 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use anabranch_client::Client;
-use anabranch_model::{Address, Error, Result};
+use anabranch_model::{Address, Error, Result, Timestamp};
 use anabranch_platform::{Backoff, Env, Listener};
 use anabranch_wire::calls::events::ListenerInbox;
 
@@ -22,6 +22,7 @@ use crate::places::Places;
 use crate::topics::Topics;
 use crate::tuning::{
     CALL_DEADLINE, LONGEST_WAIT, MEMORY_BYTES_PER_CONNECTION, MEMORY_BYTES_PER_TLS_CONNECTION,
+    OFFSETS_KEPT_FOR, TRANSACTIONAL_IDS_KEPT_FOR,
 };
 use crate::{connection, retention, transactions};
 
@@ -35,6 +36,10 @@ pub struct Settings {
     pub memory_bytes: usize,
     /// How often it looks for expired records, and drops from memory what is idle.
     pub upkeep_interval: Duration,
+    /// A group is forgotten once it has had neither members nor commits for so long.
+    pub offsets_kept_for: Duration,
+    /// The same, for a transactional id that no producer uses.
+    pub transactional_ids_kept_for: Duration,
     /// Its host must have the same, and puts the other listeners' calls there.
     pub inbox: ListenerInbox,
 }
@@ -46,6 +51,8 @@ impl Settings {
             advertised,
             memory_bytes: 500_000_000,
             upkeep_interval: Duration::from_secs(10),
+            offsets_kept_for: OFFSETS_KEPT_FOR,
+            transactional_ids_kept_for: TRANSACTIONAL_IDS_KEPT_FOR,
             inbox: Default::default(),
         }
     }
@@ -146,6 +153,11 @@ impl Broker {
             client,
             settings,
         })
+    }
+
+    /// For a row that will expire. It is not too early, even if this machine's clock is behind.
+    pub fn stamp(&self) -> Timestamp {
+        self.client.time_bounds().latest
     }
 
     /// As [`Env::timeout`], for work that is usually done at once. It then makes no timer.

@@ -29,6 +29,7 @@ mod failure;
 #[cfg(test)]
 mod fingerprint;
 mod groups;
+mod idle_times;
 mod losses;
 mod memory;
 mod metrics;

@@ -138,8 +138,7 @@ pub const SILENCES_STORED_EVERY: Duration = Duration::from_millis(500);
 pub const STORE_RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// As in Kafka.
 pub const MAX_OFFSET_METADATA_BYTES: usize = 4096;
-/// A group is forgotten once it has had neither members nor commits for so long. Kafka's week goes with its week of
-/// retention, and topics here keep everything by default.
+/// Kafka's week goes with its week of retention, and topics here keep everything by default.
 pub const OFFSETS_KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 /// So a group that has neither members nor offsets is forgotten within ten minutes, as in Kafka.
 pub const UPKEEPS_PER_GROUP_SWEEP: u32 = 60;

@@ -179,7 +179,8 @@ impl Job {
             (*self.new_base).clone(),
             StreamKind::Plain,
         );
-        let mut sieve = Sieve::new(survivors, self.work.old_base.as_ref(), self.env().wall_clock());
+        let now = client.checked_time_bounds().await.earliest;
+        let mut sieve = Sieve::new(survivors, self.work.old_base.as_ref(), now);
         let (mut input, mut thinner) = (self.input(), self.thinner().await?);
         let (mut buffer, mut scratch) = (BytesMut::new(), Vec::new());
         while let Some(events) = input.next().await? {

@@ -131,6 +131,8 @@ impl Changes {
 pub struct Restore {
     pub keys: KeyRange,
     pub intake: Intake,
+    /// Then the hosts' clocks must have been read before the keys are used.
+    pub has_expiries: bool,
     batches: mpsc::Receiver<Result<Option<Vec<StoredEvent>>>>,
     _task: Task,
 }
@@ -155,7 +157,7 @@ impl Restore {
             };
             _ = sender.send(end).await;
         };
-        Self { keys, intake: Intake::default(), batches, _task: env.spawn(run) }
+        Self { keys, intake: Intake::default(), has_expiries: false, batches, _task: env.spawn(run) }
     }
 
     /// `None` at the cut. Safe to cancel.
@@ -171,7 +173,10 @@ pub async fn look_up(
 ) -> Result<Option<KeyState>> {
     let last = changelog.latest_as(key, allowance, |event| event.payload().to_vec()).await?;
     let Some(last) = last else { return Ok(None) };
-    let entry = Entry::decode(&last)?.at(changelog.hosts().env.wall_clock());
+    let mut entry = Entry::decode(&last)?;
+    if entry.expires_at.is_some() {
+        entry = entry.at(changelog.hosts().checked_time_bounds().await.earliest);
+    }
     let is_empty = entry == Entry::default();
     let Entry { value, expires_at, timers } = entry;
     Ok((!is_empty).then(|| KeyState { value: value.map(Vec::from), expires_at, timers }))

@@ -24,6 +24,17 @@ const HAS_TIMERS: u8 = 4;
 /// An encoded [`Entry`]. A counter or a balance needs no allocation.
 pub type Encoded = SmallVec<[u8; 24]>;
 
+/// The ways in which an entry changes by itself. Each goes by a clock of its own.
+#[derive(Clone, Copy)]
+pub enum Alarm {
+    Timer,
+    Expiry,
+}
+
+impl Alarm {
+    pub const ALL: [Self; 2] = [Self::Timer, Self::Expiry];
+}
+
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Entry<'a> {
     pub value: Option<&'a [u8]>,
@@ -66,9 +77,11 @@ impl<'a> Entry<'a> {
         bytes
     }
 
-    /// When it next changes by itself.
-    pub fn due(&self) -> Option<Timestamp> {
-        self.expires_at.into_iter().chain(self.timers.first().copied()).min()
+    pub fn due(&self, alarm: Alarm) -> Option<Timestamp> {
+        match alarm {
+            Alarm::Timer => self.timers.first().copied(),
+            Alarm::Expiry => self.expires_at,
+        }
     }
 
     /// Without its value, if that has expired. Timers outlive it.

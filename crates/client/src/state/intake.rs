@@ -5,7 +5,7 @@
 //! written once, from end to end. The same goes for the schedule, which is in the order of time.
 
 use super::entry::Encoded;
-use super::layers::{Layers, schedule_item};
+use super::layers::{Layers, schedule_items};
 use super::sorter::{Sorted, Sorter};
 use super::spill_file::DiskResult;
 use super::spill_map::SortKey;
@@ -65,6 +65,9 @@ impl Intake {
 /// The item of an entry that this replaces stays in the schedule, and is dropped when its time comes.
 fn store_next(entries: &mut Sorted, items: &mut Sorter, layers: &mut Layers) -> DiskResult<bool> {
     let Some((key, entry)) = entries.pop()? else { return Ok(false) };
-    schedule_item(&key, &entry).map_or(Ok(()), |item| items.push((item, Encoded::new())))?;
+    schedule_items(&key, &entry)
+        .into_iter()
+        .flatten()
+        .try_for_each(|item| items.push((item, Encoded::new())))?;
     layers.cache.set(key, entry).map(|()| true)
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anabranch_model::{Timestamp, TxnId};
 
-use super::entry::{Encoded, Entry};
+use super::entry::{Alarm, Encoded, Entry};
 use super::sorter::Sorter;
 use super::spill_file::DiskResult;
 use super::spill_map::{Memtable, SortKey, SpillMap};
@@ -25,11 +25,15 @@ pub struct Layers {
     overlay_bytes: usize,
     /// While there is a savepoint: what each key that has changed since had then.
     savepoint: Option<BTreeMap<SortKey, Encoded>>,
-    /// Has each key under the time when its entry, as reads see it, is next due. Other times may be left over.
+    /// Has each key under the time when each alarm of its entry, as reads see it, is next due. Other times may be left over.
     schedule: SpillMap,
-    /// Nothing in the schedule is before this. `None` if it is empty.
-    schedule_floor: Option<SortKey>,
+    /// For each [`Alarm`]: none of its items in the schedule is before this. `None` if it has none.
+    schedule_floors: [Option<SortKey>; 2],
 }
+
+/// An item's number is its time, and has its [`Alarm`] in the bit above these.
+const TIME_BITS: u32 = 63;
+const LATEST_TIME: u64 = (1 << TIME_BITS) - 1;
 
 struct Sealed {
     txn: TxnId,
@@ -48,7 +52,7 @@ impl Layers {
             overlay_bytes: part_bytes,
             savepoint: None,
             schedule: SpillMap::new(folder, part_bytes),
-            schedule_floor: None,
+            schedule_floors: Default::default(),
         }
     }
 
@@ -70,7 +74,7 @@ impl Layers {
 
     /// The key's entry, or none if it cannot have a timer or an expiry. That spares most stages a read for each change.
     pub fn get_if_scheduled(&self, key: &SortKey) -> DiskResult<Encoded> {
-        if self.schedule_floor.is_some() { self.get(key) } else { Ok(Encoded::new()) }
+        if self.schedule_floors.iter().any(Option::is_some) { self.get(key) } else { Ok(Encoded::new()) }
     }
 
     pub fn change(&mut self, key: SortKey, old: &Encoded, new: Encoded) -> DiskResult<()> {
@@ -156,32 +160,35 @@ impl Layers {
     pub fn clear(&mut self) {
         self.cache.clear();
         self.schedule.clear();
-        (self.open, self.schedule_floor) = (Memtable::default(), None);
+        (self.open, self.schedule_floors) = Default::default();
         self.sealed.iter_mut().for_each(|it| it.changes = Arc::default());
     }
 
-    /// No entry is due before this.
-    pub fn next_due(&self) -> Option<Timestamp> {
-        self.schedule_floor.as_ref().map(|floor| Timestamp(floor.number))
+    /// No entry has this alarm due before this.
+    pub fn next_due(&self, alarm: Alarm) -> Option<Timestamp> {
+        self.schedule_floors[alarm as usize].as_ref().map(|floor| Timestamp(floor.number & LATEST_TIME))
     }
 
-    /// Looks at the first item of the schedule. If that is a key which `is_held` and is due, it gives the key and its
+    /// Looks at the alarm's first item in the schedule. If that is a key which `is_held` and is due, it gives the key and its
     /// entry, which the caller must change so that it no longer is. Otherwise it moves [`Self::next_due`] on.
     pub fn poll_schedule(
         &mut self,
+        alarm: Alarm,
         now: Timestamp,
         is_held: impl Fn(u64) -> bool,
     ) -> DiskResult<Option<(SortKey, Encoded)>> {
-        let Some(item) = self.schedule_floor.clone().filter(|it| it.number <= now.0) else { return Ok(None) };
+        let floor = self.schedule_floors[alarm as usize].clone();
+        let Some(item) = floor.filter(|it| it.number & LATEST_TIME <= now.0) else { return Ok(None) };
         if !self.schedule.get(&item)?.is_empty() {
             let key = SortKey::hashed(&item.bytes);
             let entry = self.get(&key)?;
-            if is_held(key.number) && due(&entry) == Some(Timestamp(item.number)) {
+            if is_held(key.number) && item_number(alarm, &decoded(&entry)) == Some(item.number) {
                 return Ok(Some((key, entry)));
             }
             self.schedule.set(item.clone(), Encoded::new())?;
         }
-        self.schedule_floor = self.schedule.first_key(Bound::Excluded(&item))?;
+        let next = self.schedule.first_key(Bound::Excluded(&item))?;
+        self.schedule_floors[alarm as usize] = next.filter(|it| it.number >> TIME_BITS == alarm as u64);
         Ok(None)
     }
 
@@ -196,16 +203,18 @@ impl Layers {
     }
 
     fn reschedule(&mut self, key: &SortKey, old: &Encoded, new: &Encoded) -> DiskResult<()> {
-        let (old, new) = (schedule_item(key, old), schedule_item(key, new));
-        if old == new {
-            return Ok(());
+        for (old, new) in schedule_items(key, old).into_iter().zip(schedule_items(key, new)) {
+            if old != new {
+                old.map_or(Ok(()), |old| self.schedule.set(old, Encoded::new()))?;
+                new.map_or(Ok(()), |new| self.add_to_schedule(new))?;
+            }
         }
-        old.map_or(Ok(()), |old| self.schedule.set(old, Encoded::new()))?;
-        new.map_or(Ok(()), |new| self.add_to_schedule(new))
+        Ok(())
     }
 
     pub(super) fn add_to_schedule(&mut self, item: SortKey) -> DiskResult<()> {
-        self.schedule_floor = self.schedule_floor.take().into_iter().chain([item.clone()]).min();
+        let floor = &mut self.schedule_floors[(item.number >> TIME_BITS) as usize];
+        *floor = floor.take().into_iter().chain([item.clone()]).min();
         self.schedule.set(item, Encoded::from_slice(&[1]))
     }
 
@@ -215,9 +224,10 @@ impl Layers {
     }
 }
 
-/// The key under the time when its entry is next due, if ever.
-pub fn schedule_item(key: &SortKey, entry: &Encoded) -> Option<SortKey> {
-    due(entry).map(|at| SortKey::new(at.0, &key.bytes))
+/// The key under the time when each alarm of its entry is next due, if ever.
+pub fn schedule_items(key: &SortKey, entry: &Encoded) -> [Option<SortKey>; 2] {
+    let entry = decoded(entry);
+    Alarm::ALL.map(|alarm| item_number(alarm, &entry).map(|number| SortKey::new(number, &key.bytes)))
 }
 
 /// Decodes what the layers hold.
@@ -225,6 +235,6 @@ pub fn decoded(encoded: &[u8]) -> Entry<'_> {
     Entry::decode(encoded).expect("entries are checked on their way in")
 }
 
-fn due(encoded: &Encoded) -> Option<Timestamp> {
-    decoded(encoded).due()
+fn item_number(alarm: Alarm, entry: &Entry) -> Option<u64> {
+    entry.due(alarm).map(|at| (alarm as u64) << TIME_BITS | at.0.min(LATEST_TIME))
 }

@@ -25,6 +25,7 @@ use std::collections::BTreeSet;
 use std::ops::{Bound, Range};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_model::{Error, KeyRange, MAX_KEY_BYTES, Result, Timestamp, TxnId};
 use anabranch_wire::calls::control::{Abort, Membership};
@@ -32,14 +33,13 @@ use futures::FutureExt;
 use rangemap::RangeSet;
 
 use crate::resumable::Resumable;
-use crate::transport::Hosts;
+use crate::transport::{Hosts, TimeBounds};
 use crate::tuning::SCHEDULE_ITEMS_PER_STEP;
 use crate::{StoredEvent, WorkerOptions};
 use changelog::Restore;
 pub use changelog::{Changelog, Changes, KeyState, look_up};
-use entry::{Encoded, Entry};
+use entry::{Alarm, Encoded, Entry};
 pub use entry::{MAX_STATE_VALUE_BYTES, MAX_TIMERS_PER_KEY, entry_of_value};
-use intake::Intake;
 use layers::{Layers, decoded};
 use spill_file::DiskResult;
 use spill_map::SortKey;
@@ -66,8 +66,10 @@ pub struct StateStore {
     restore: Option<Restore>,
     settling: Resumable<(TxnId, Result<()>)>,
     condition: Condition,
-    /// What expiry is judged by. It stands still during a batch.
+    /// The worker's own clock, by which timers fire. It stands still during a batch.
     now: Timestamp,
+    /// The same moment, for expiry. `None` until some value has a lifetime.
+    bounds: Option<TimeBounds>,
 }
 
 #[derive(PartialEq)]
@@ -94,6 +96,7 @@ impl StateStore {
             settling: Resumable::default(),
             condition: Condition::Usable,
             now: hosts.env.wall_clock(),
+            bounds: None,
         }
     }
 
@@ -122,8 +125,9 @@ impl StateStore {
         Ok(None)
     }
 
-    pub fn set(&mut self, key: &[u8], value: Option<&[u8]>, expires_at: Option<Timestamp>) -> Result<()> {
+    pub fn set(&mut self, key: &[u8], value: Option<&[u8]>, ttl: Option<Duration>) -> Result<()> {
         let key = self.require_held(key)?;
+        let expires_at = ttl.map(|ttl| self.bounds().latest + ttl);
         Error::require_size("a value of state", value.map_or(0, <[u8]>::len), MAX_STATE_VALUE_BYTES)?;
         self.on_layers(|layers| {
             let old = layers.get_if_scheduled(&key)?;
@@ -155,31 +159,45 @@ impl StateStore {
     /// Call it between batches.
     pub fn set_clock(&mut self, now: Timestamp) {
         self.now = now;
+        self.bounds = self.layers.next_due(Alarm::Expiry).map(|_| self.changelog.hosts.time_bounds(now));
     }
 
-    /// Nothing fires or expires before this.
-    pub fn next_due(&self) -> Option<Timestamp> {
-        self.layers.next_due()
+    fn bounds(&mut self) -> TimeBounds {
+        *self.bounds.get_or_insert_with(|| self.changelog.hosts.time_bounds(self.now))
+    }
+
+    /// Nothing fires or expires within this time.
+    pub fn until_due(&self) -> Option<Duration> {
+        let hosts = &self.changelog.hosts;
+        let timer = self.layers.next_due(Alarm::Timer).map(|due| due.since(hosts.env.wall_clock()));
+        let until = |due: Timestamp| due.since(hosts.time_bounds(hosts.env.wall_clock()).earliest);
+        timer.into_iter().chain(self.layers.next_due(Alarm::Expiry).map(until)).min()
     }
 
     /// Removes some of the values that have expired and the timers that are due, and gives up to `limit` of the timers.
     pub fn take_due(&mut self, limit: usize) -> Result<Vec<Timer>> {
         assert!(!self.is_restoring(), "the schedule's items for unrestored keys would be dropped");
         self.require_usable()?;
-        let (now, restored, mut fired) = (self.now, self.restored.clone(), Vec::new());
+        let (restored, mut fired) = (self.restored.clone(), Vec::new());
+        let expired_by =
+            self.layers.next_due(Alarm::Expiry).map(|_| self.bounds().earliest).unwrap_or_default();
+        let clocks = [(Alarm::Timer, self.now), (Alarm::Expiry, expired_by)];
         self.on_layers(|layers| {
             for _ in 0..SCHEDULE_ITEMS_PER_STEP {
-                if fired.len() == limit || layers.next_due().is_none_or(|due| due > now) {
-                    break;
-                }
-                let Some((key, old)) = layers.poll_schedule(now, |hash| restored.contains(&hash))? else {
+                let overdue = |(alarm, now): (_, Timestamp)| {
+                    layers.next_due(alarm).filter(|&due| due <= now).map(|due| (now.since(due), alarm, now))
+                };
+                let next = clocks.into_iter().filter_map(overdue).max_by_key(|(overdue, ..)| *overdue);
+                let Some((_, alarm, now)) = next.filter(|_| fired.len() < limit) else { break };
+                let Some((key, old)) = layers.poll_schedule(alarm, now, |hash| restored.contains(&hash))?
+                else {
                     continue;
                 };
                 let mut entry = decoded(&old);
-                if entry.timers.first().copied() == entry.due() {
+                if let Alarm::Timer = alarm {
                     fired.push(Timer { key: key.bytes.to_vec(), time: entry.timers.remove(0) });
                 }
-                layers.change(key, &old, entry.at(now).encode())?;
+                layers.change(key, &old, entry.at(expired_by).encode())?;
             }
             Ok(fired)
         })
@@ -309,13 +327,16 @@ impl StateStore {
             self.restore = Some(Restore::begin(&self.changelog, keys));
             return Ok(());
         };
+        if restore.has_expiries {
+            self.changelog.hosts.checked_time_bounds().await;
+        }
         let read = match restore.intake.is_finishing() {
             true => tokio::task::yield_now().map(|()| Ok(None)).await,
             false => restore.next_batch().await,
         };
         let mut restore = self.restore.take().expect("it has just been used");
         match read {
-            Ok(Some(events)) => self.apply(&mut restore.intake, &events)?,
+            Ok(Some(events)) => self.apply(&mut restore, &events)?,
             Ok(None) if !self.on_layers(|layers| restore.intake.finish_some(layers))? => {}
             Ok(None) => {
                 self.changelog.hosts.env.count("state_restored");
@@ -334,17 +355,19 @@ impl StateStore {
         Ok(())
     }
 
-    fn apply(&mut self, intake: &mut Intake, events: &[StoredEvent]) -> Result<()> {
+    fn apply(&mut self, restore: &mut Restore, events: &[StoredEvent]) -> Result<()> {
         events.iter().try_for_each(|event| {
-            Entry::decode(event.payload())?;
+            restore.has_expiries |= Entry::decode(event.payload())?.expires_at.is_some();
             let key = SortKey::new(event.key_hash().0.into(), event.key());
-            self.on_layers(|layers| intake.add(layers, (key, Encoded::from_slice(event.payload()))))
+            self.on_layers(|layers| restore.intake.add(layers, (key, Encoded::from_slice(event.payload()))))
         })
     }
 
     fn value_of(&mut self, key: &SortKey) -> Result<Option<Vec<u8>>> {
         let entry = self.on_layers(|layers| layers.get(key))?;
-        Ok(decoded(&entry).at(self.now).value.map(Vec::from))
+        let entry = decoded(&entry);
+        let entry = if entry.expires_at.is_some() { entry.at(self.bounds().earliest) } else { entry };
+        Ok(entry.value.map(Vec::from))
     }
 
     fn require_usable(&self) -> Result<()> {

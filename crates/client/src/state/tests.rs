@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use anabranch_model::{Timestamp, TxnId};
 use fastrand::Rng;
 
-use super::entry::{Encoded, Entry};
+use super::entry::{Alarm, Encoded, Entry};
 use super::intake::Intake;
 use super::layers::{Layers, decoded};
 use super::sorter::Sorter;
@@ -32,19 +32,24 @@ fn change_some(layers: &mut Layers, model: &mut Model, rng: &mut Rng) {
     for _ in 0..rng.usize(..60) {
         let (key, value) = (key(rng.u32(..200)), vec![rng.u8(..); rng.usize(..60)]);
         let timers = Vec::from_iter((rng.u8(..4) == 0).then(|| Timestamp(rng.u64(..100))));
-        let entry = Entry { value: rng.bool().then_some(&value), expires_at: None, timers }.encode();
+        let expires_at = (rng.u8(..4) == 0).then(|| Timestamp(rng.u64(..100)));
+        let entry = Entry { value: rng.bool().then_some(&value), expires_at, timers }.encode();
         layers.change(key.clone(), &layers.get_if_scheduled(&key).unwrap(), entry.clone()).unwrap();
         model.insert(key, entry);
     }
-    let now = Timestamp(rng.u64(..50));
-    let mut due =
-        Vec::from_iter(model.iter().filter_map(|(key, it)| Some((decoded(it).due()?, key.bytes.clone()))));
+    Alarm::ALL.into_iter().for_each(|alarm| take_due(layers, model, alarm, Timestamp(rng.u64(..50))));
+}
+
+fn take_due(layers: &mut Layers, model: &mut Model, alarm: Alarm, now: Timestamp) {
+    let mut due = Vec::from_iter(
+        model.iter().filter_map(|(key, it)| Some((decoded(it).due(alarm)?, key.bytes.clone()))),
+    );
     due.retain(|(time, _)| *time <= now);
     due.sort();
     let mut fired = Vec::new();
-    while layers.next_due().is_some_and(|time| time <= now) {
-        if let Some((key, entry)) = layers.poll_schedule(now, |_| true).unwrap() {
-            fired.push((decoded(&entry).due().unwrap(), key.bytes.clone()));
+    while layers.next_due(alarm).is_some_and(|time| time <= now) {
+        if let Some((key, entry)) = layers.poll_schedule(alarm, now, |_| true).unwrap() {
+            fired.push((decoded(&entry).due(alarm).unwrap(), key.bytes.clone()));
             model.remove(&key);
             layers.change(key, &entry, Encoded::new()).unwrap();
         }

@@ -24,6 +24,7 @@ mod datagram_client;
 mod datagrams;
 mod encryption;
 mod enquiry;
+mod expiry_clock;
 mod health;
 mod hedge;
 mod lateness;
@@ -55,6 +56,8 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, watch};
 
+use self::expiry_clock::ExpiryClock;
+pub use self::expiry_clock::TimeBounds;
 pub use self::store_clock::StoreClock;
 use crate::Settings;
 use crate::tuning::{LATE_AFTER, NEVER, PROBE_INTERVAL, STALE_AFTER, UNUSED_CONNECTION_KEPT_FOR};
@@ -87,6 +90,7 @@ pub struct Hosts {
     /// Between 0 and 1. Clients with a lower one are the first to dial an owner that their gateway cannot reach.
     bypass_rank: f64,
     state: Mutex<State>,
+    expiry_clock: ExpiryClock,
     post: DatagramClient,
     has_prepared_datagrams: AtomicBool,
     /// Every cluster numbers its streams and segments alike, so another's host would take any request for its own.
@@ -278,6 +282,7 @@ impl Hosts {
             delays: KnownDelays::default(),
             bypass_rank: env.random_fraction(),
             state,
+            expiry_clock: ExpiryClock::default(),
             post: DatagramClient::new(env, hosts.clone()),
             has_prepared_datagrams: AtomicBool::new(false),
             routes_version: AtomicU64::new(0),

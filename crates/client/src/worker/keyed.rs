@@ -82,14 +82,15 @@ impl<'a> State<'a> {
         self.change(|state| state.set(key.as_ref(), Some(value.as_ref()), None))
     }
 
-    /// Sets a value that is deleted `ttl` after [`State::now`], unless it has been replaced by then.
+    /// Sets a value that is deleted `ttl` after [`State::now`], unless it has been replaced by then. If the worker's clock
+    /// is wrong, that goes by the hosts' clocks, and may be later but never earlier.
     pub fn put_with_ttl(
         &mut self,
         key: impl AsRef<[u8]>,
         value: impl AsRef<[u8]>,
         ttl: Duration,
     ) -> Result<()> {
-        self.change(|state| state.set(key.as_ref(), Some(value.as_ref()), Some(state.now() + ttl)))
+        self.change(|state| state.set(key.as_ref(), Some(value.as_ref()), Some(ttl)))
     }
 
     /// Deletes the key's value. Its timers stay.

@@ -320,8 +320,7 @@ impl Worker {
             let is_restoring = self.state.is_restoring();
             self.member.set_restoring(is_restoring);
             let takes_input = bytes > 0 && !is_restoring && !self.state.is_full();
-            let until_timer =
-                self.state.next_due().filter(|_| takes_input).map(|due| due.since(env.wall_clock()));
+            let until_timer = takes_input.then(|| self.state.until_due()).flatten();
             let is_timer_due = until_timer.is_some_and(|wait| wait.is_zero());
             let wake_at = until_timer.map_or(wake_at, |wait| wake_at.min(env.now() + wait.min(NEVER)));
             let (alarm, renewal) = self.work.as_mut().map_or((None, None), |work| {

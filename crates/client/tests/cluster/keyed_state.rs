@@ -1,11 +1,13 @@
 //! Stages that count each key's events in their state.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anabranch_client::{
     AbortReason, Batch, Client, CommitMode, Error, Force, KeyHash, MAX_STATE_VALUE_BYTES, Result, Retention,
     ScalePlan, Step, Stream, StreamSettings, Timer, Worker, WorkerOptions,
 };
+use anabranch_world::Node;
 
 use crate::cluster::stages::options;
 use crate::events::{KEYS, key, read, write};
@@ -272,6 +274,39 @@ fn a_value_expires_unless_it_is_put_again_and_its_deletion_is_committed() {
         let changes = read(&heir.client.stream("state~counts~in").await.unwrap()).await;
         assert!(changes.iter().rfind(|it| it.key() == key(0)).is_none_or(|last| last.payload().is_empty()));
     });
+}
+
+/// One host's clock is as wrong as the worker's, as if they shared that machine.
+#[test]
+fn no_value_expires_early_by_the_wrong_clock_of_a_worker_or_of_one_host() {
+    const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+    for jump in [Node::jump_clock_forward, Node::jump_clock_back] {
+        run(1, async |cluster| {
+            streams(&cluster).await;
+            let mut ann = Counter::join(&cluster, named("ann")).await;
+            ann.run_for(&cluster, 5).await;
+            ann.worker.state().put_with_ttl(key(0), 7_u64.to_le_bytes(), SECOND * 100).unwrap();
+            ann.worker.leave().await.unwrap();
+
+            let worker = cluster.world.node("bob");
+            [&cluster.hosts[0], &worker].into_iter().for_each(|node| jump(node, YEAR));
+            let mut bob = Counter::join(&cluster, named("bob")).await;
+            bob.run_for(&cluster, 5).await;
+            bob.worker.state().put_with_ttl(key(1), 8_u64.to_le_bytes(), SECOND * 100).unwrap();
+            let now = bob.worker.state().now();
+            bob.worker.state().set_timer(key(2), now + SECOND).unwrap();
+            bob.run_for(&cluster, 5).await;
+            assert_eq!((bob.count(0), bob.count(1), bob.fired.len()), (7, 8, 1));
+            assert!(bob.client.state_of("counts", key(0)).await.unwrap().is_some());
+            bob.worker.leave().await.unwrap();
+
+            let mut cat = Counter::join(&cluster, named("cat")).await;
+            cat.run_for(&cluster, 5).await;
+            assert_eq!([cat.count(0), cat.count(1)], [7, 8]);
+            cat.run_for(&cluster, 100).await;
+            assert_eq!([cat.count(0), cat.count(1)], [0, 0]);
+        });
+    }
 }
 
 #[test]

@@ -106,13 +106,20 @@ impl Leader {
         if lap(&mut self.periodic_tasks.retained, settings.retention_interval, now).is_some() {
             self.periodic_tasks.retain_from.get_or_insert_default();
             self.follow_lags();
-            if self.state().transactions.unfinished() > 0 {
-                // Or else each new leader would start their timeouts again from the last record.
+            if self.has_anything_that_ages() {
+                // Or else each new leader would lose all the time since the last record.
                 self.log_clock();
             }
         }
         self.periodic_tasks.retain_from =
             self.periodic_tasks.retain_from.and_then(|from| self.enforce_retention(from));
+    }
+
+    fn has_anything_that_ages(&self) -> bool {
+        let State { transactions, streams, .. } = self.state();
+        let is_needed = |upkeep| !streams.needing_from(upkeep, StreamId::default(), 1).is_empty();
+        transactions.unfinished() > 0
+            || (!self.journal.is_full() && [Upkeep::Retention, Upkeep::Compaction].into_iter().any(is_needed))
     }
 
     fn follow_lags(&mut self) {

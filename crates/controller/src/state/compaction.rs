@@ -359,7 +359,7 @@ impl State {
         compacted.unfinished_since.get_or_insert(self.clock.uptime);
         // Not only when the pass ends, or a group could meanwhile be started before the horizon.
         if let Some((_, horizon)) = compacted.next_horizon.take_if(|_| drops_tombstones) {
-            compacted.horizon = horizon;
+            compacted.horizon = horizon::in_effect(&compacted.horizon, horizon, self.clock.wall);
         }
     }
 

@@ -26,6 +26,11 @@ pub fn after(
     Some(TombstoneHorizon { pass, cut: places.unwrap_or_else(|| cut.to_vec()), latest })
 }
 
+/// For the pass that drops the tombstones. If the clock was ahead when they were counted, those from its future stay.
+pub fn in_effect(last: &TombstoneHorizon, next: TombstoneHorizon, now: Timestamp) -> TombstoneHorizon {
+    TombstoneHorizon { latest: last.latest.max(next.latest.min(Some(now))), ..next }
+}
+
 /// It is `None` if a part does not say where its tombstones are.
 fn past_tombstones(last: &[Place], cut: &[Place], parts: &[PartContents]) -> Option<Vec<Place>> {
     let mut ends = Vec::from_iter(last.iter().map(|place| (place.next_id(), place.range)));
@@ -38,4 +43,12 @@ fn past_tombstones(last: &[Place], cut: &[Place], parts: &[PartContents]) -> Opt
     );
     let place = |(keys, Spot { segment, offset })| Place::compacted(keys, EventId { segment, offset }, 0);
     Some(spots_within(&furthest, KeyRange::ALL).map(place).collect())
+}
+
+#[test]
+fn a_horizon_that_was_dated_by_a_clock_that_was_ahead_takes_effect_only_up_to_the_present() {
+    let at = |time| TombstoneHorizon { latest: Some(Timestamp(time)), ..TombstoneHorizon::default() };
+    let latest = [(9000, 500), (300, 500), (300, 50)]
+        .map(|(next, now)| in_effect(&at(100), at(next), Timestamp(now)).latest.map(|it| it.0));
+    assert_eq!(latest, [Some(500), Some(300), Some(100)]);
 }

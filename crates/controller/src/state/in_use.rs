@@ -203,7 +203,9 @@ impl State {
 
     /// The earliest cut after which every event is known to be younger than `age`.
     fn younger_from(&self, stream: &Stream, age: Duration, tail: &Position, now: Clock) -> Position {
-        match now.wall.since(stream.epochs[0]) < age {
+        // A clock that shows a time before the stream's last change has been set back.
+        let is_clock_sound = stream.epochs.last().is_some_and(|changed| *changed <= now.wall);
+        match is_clock_sound && now.wall.since(stream.epochs[0]) < age {
             true => self.streams.head(stream),
             false => self.streams.first_cut_within(stream, age, now.uptime).unwrap_or_else(|| tail.clone()),
         }

@@ -59,7 +59,7 @@ impl NewOffsets {
         Self {
             group: group.to_owned(),
             caller: call.caller.clone(),
-            at: call.broker.env.wall_clock(),
+            at: call.broker.stamp(),
             rows: BTreeMap::new(),
             is_being_cut: false,
         }

@@ -1,25 +1,40 @@
 //! Forgets groups that have long had no members, and their offsets.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+
+use anabranch_model::Timestamp;
 
 use super::hooks::has_pending;
 use super::live::Live;
 use super::rows::{Committed, Silences, StoredGroup};
 use crate::broker::Broker;
-use crate::coordinators::{Change, Shard, Turn};
+use crate::coordinators::{Change, Shard, Tables, Turn};
 use crate::failure::Outcome;
-use crate::tuning::{OFFSETS_KEPT_FOR, UPKEEPS_PER_GROUP_SWEEP};
+use crate::idle_times::IdleTimes;
+use crate::tuning::UPKEEPS_PER_GROUP_SWEEP;
 
 pub async fn run(broker: &Broker, shard: &Arc<Shard>) -> Outcome<()> {
+    let Broker { env, settings, client, .. } = broker;
+    let with_offsets = |tables: &Tables| {
+        Vec::from_iter(tables.groups.keys().filter_map(|name| Some((name.clone(), last_use(tables, name)?))))
+    };
+    let mut idle_times = {
+        let tables = shard.tables();
+        IdleTimes::at_load(&tables, with_offsets(&tables), env.now())
+    };
     loop {
-        broker.env.sleep_roughly(broker.settings.upkeep_interval * UPKEEPS_PER_GROUP_SWEEP).await;
+        env.sleep_roughly(settings.upkeep_interval * UPKEEPS_PER_GROUP_SWEEP).await;
+        let earliest = client.checked_time_bounds().await.earliest;
+        idle_times.update(with_offsets(&shard.tables()), env.now());
+        let idle = BTreeMap::from_iter(idle_times.idle_for(settings.offsets_kept_for, env.now(), earliest));
         let is_expired = |name: &String| {
-            let (tables, now) = (shard.tables(), broker.env.wall_clock());
-            let last_commit = tables.offsets_of(name).map(|(_, committed)| committed.at).max();
-            let is_old = |group: &StoredGroup| {
-                last_commit.is_none_or(|at| at.max(group.changed_at) + OFFSETS_KEPT_FOR <= now)
+            let is_old = |tables: &Tables| {
+                tables.groups.contains_key(name)
+                    && last_use(tables, name).is_none_or(|stamp| idle.get(name) == Some(&stamp))
             };
-            tables.groups.get(name).is_some_and(is_old) && is_unused(shard, name)
+            let is_old = is_old(&shard.tables());
+            is_old && is_unused(shard, name)
         };
         let names = Vec::from_iter(shard.tables().groups.keys().cloned());
         for name in names.into_iter().filter(is_expired) {
@@ -27,10 +42,16 @@ pub async fn run(broker: &Broker, shard: &Arc<Shard>) -> Outcome<()> {
             shard.confirm().await?;
             if is_expired(&name) {
                 delete(shard, &turn, &name).await?;
-                broker.env.count("kafka_group_expired");
+                env.count("kafka_group_expired");
             }
         }
     }
+}
+
+/// `None` unless the group has offsets.
+fn last_use(tables: &Tables, name: &str) -> Option<Timestamp> {
+    let last_commit = tables.offsets_of(name).map(|(_, committed)| committed.at).max()?;
+    Some(last_commit.max(tables.groups.get(name)?.changed_at))
 }
 
 pub fn is_unused(shard: &Shard, name: &str) -> bool {

@@ -126,10 +126,7 @@ impl Live {
                         groups.remove(&name);
                         return;
                     }
-                    group
-                        .take_round(env.wall_clock())
-                        .into_iter()
-                        .for_each(|it| storing.set(store(it).fuse()));
+                    group.take_round(broker.stamp()).into_iter().for_each(|it| storing.set(store(it).fuse()));
                 }
                 next
             };

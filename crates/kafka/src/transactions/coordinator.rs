@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::{Chain, ChainedTransaction, Closed};
-use anabranch_model::{Error, Resource, Segment, TxnId};
+use anabranch_model::{Error, Resource, Segment, Timestamp, TxnId};
 use futures::future::BoxFuture;
 use kafka_protocol::ResponseError as Code;
 use parking_lot::Mutex;
@@ -249,13 +249,13 @@ impl<'a> Held<'a> {
     }
 
     async fn begin(&self, row: &StoredId) -> Outcome<StoredTxn> {
-        let Broker { env, client, coordinators, .. } = self.broker;
+        let Broker { client, coordinators, .. } = self.broker;
         let own_segment = coordinators.place_of(&self.id).await?.segment;
         let begun = ChainedTransaction::begin(client, row.timeout + STORES_TIMEOUT_SLACK).await;
         Ok(StoredTxn {
             id: begun.map_err(Failure::of_store)?.id,
             producer: row.producer,
-            began_at: env.wall_clock(),
+            began_at: self.broker.stamp(),
             stage: Stage::Open,
             successor: None,
             topics: BTreeMap::new(),
@@ -297,13 +297,13 @@ impl<'a> Held<'a> {
         self.save(row).await
     }
 
-    /// Aborts its transaction if that has timed out, or forgets it if it has long been idle.
-    pub(super) async fn expire(&mut self) -> Outcome<()> {
-        let (Some(row), now) = (&self.row, self.broker.env.wall_clock()) else { return Ok(()) };
+    /// Aborts its transaction if that has timed out, or forgets it if it is still as it was at `idle_since`.
+    pub(super) async fn expire(&mut self, idle_since: Option<Timestamp>) -> Outcome<()> {
+        let (Some(row), now) = (&self.row, self.broker.client.time_bounds().earliest) else { return Ok(()) };
         if row.has_timed_out(now) {
             self.broker.env.count("kafka_transaction_timed_out");
             self.fence().await?;
-        } else if row.changed_at + TRANSACTIONAL_IDS_KEPT_FOR <= now {
+        } else if idle_since == Some(row.changed_at) {
             self.shard.volatile::<Connections>().0.lock().remove(&self.id);
             let rows = vec![Change::delete::<StoredId>(&self.id), Change::delete::<LastCommit>(&self.id)];
             self.turn.write(rows).await?;
@@ -413,7 +413,7 @@ impl<'a> Held<'a> {
     }
 
     async fn save(&mut self, row: StoredId) -> Outcome<()> {
-        let row = StoredId { changed_at: self.broker.env.wall_clock(), ..row };
+        let row = StoredId { changed_at: self.broker.stamp(), ..row };
         self.turn.write(vec![Change::put(&self.id, &row)]).await?;
         (self.row, self.is_confirmed) = (Some(row), true);
         Ok(())

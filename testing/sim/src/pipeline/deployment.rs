@@ -117,7 +117,10 @@ impl Deployment {
     pub fn add_host_with(&self, kafka_memory_bytes: Option<usize>) {
         let name = format!("host-{}", self.hosts().len());
         let (node, mut settings) = (identify(&self.cluster, &name), self.tuning.host.clone());
-        let kafka = kafka_memory_bytes.map(|bytes| crate::kafka::settings(&node.address, bytes));
+        let mut kafka = kafka_memory_bytes.map(|bytes| crate::kafka::settings(&node.address, bytes));
+        if let Some((kafka, limit)) = kafka.as_mut().zip(self.tuning.kafka_idle_limit) {
+            (kafka.offsets_kept_for, kafka.transactional_ids_kept_for) = (limit, limit);
+        }
         settings.kafka = kafka.as_ref().map(|it| (it.advertised.clone(), it.inbox.clone()));
         let (file_stores, world) = (self.file_stores.clone(), self.world().clone());
         let (backend, restarts) = (self.backend.clone(), self.cluster.registry.restarts.clone());

@@ -18,6 +18,8 @@ pub struct Tuning {
     pub controller: anabranch_controller::Settings,
     /// Gives each host a Kafka listener, with so much.
     pub kafka_memory_bytes: Option<usize>,
+    /// For how long the listeners keep idle groups and transactional ids, in place of weeks.
+    pub kafka_idle_limit: Option<Duration>,
 }
 
 impl Default for Tuning {
@@ -39,6 +41,7 @@ impl Default for Tuning {
             host: anabranch_host::Settings { compresses_objects: false, ..Default::default() },
             controller: Default::default(),
             kafka_memory_bytes: None,
+            kafka_idle_limit: None,
         }
     }
 }
@@ -53,6 +56,7 @@ impl Tuning {
             host: draw_host(&log, rng),
             controller: draw_controller(&log, rng),
             kafka_memory_bytes: None,
+            kafka_idle_limit: None,
             shape,
         }
     }

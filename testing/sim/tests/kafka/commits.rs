@@ -216,9 +216,10 @@ fn an_offset_does_not_count_for_a_later_topic_of_the_same_name() {
 }
 
 #[test]
-fn a_group_is_forgotten_only_after_a_month_without_members_or_commits() {
+fn a_group_is_forgotten_only_after_its_time_without_members_or_commits() {
     World::run(1, |world| async move {
-        let site = Site::start(&world, 1).await;
+        let tuning = Tuning { kafka_idle_limit: Some(400 * SECOND), ..Tuning::default() };
+        let site = Site::tuned(&world, tuning, 1).await;
         let [mut idle, mut running, mut assigned] =
             ["idle", "running", "assigned"].map(|it| Member::new(&site.cluster, it));
         running.session_timeout_ms = 3_600_000;
@@ -226,9 +227,8 @@ fn a_group_is_forgotten_only_after_a_month_without_members_or_commits() {
         for member in [&mut idle, &mut running, &mut assigned] {
             member.commit(TOPIC, &[(0, 7)]).await.unwrap();
         }
-        for (days, expected) in [(29, 7), (2, -1)] {
-            world.nodes().iter().for_each(|node| node.jump_clock_forward(days * 24 * 3600 * SECOND));
-            world.sleep(100 * SECOND).await;
+        for (seconds, expected) in [(390, 7), (200, -1)] {
+            world.sleep(seconds * SECOND).await;
             assert_eq!(idle.committed(TOPIC, 0).await, Ok(expected));
             assert_eq!(
                 (running.committed(TOPIC, 0).await, assigned.committed(TOPIC, 0).await),

@@ -3,6 +3,7 @@
 mod calls;
 mod commits;
 mod compaction;
+mod expiry;
 mod groups;
 mod handovers;
 mod late_requests;

@@ -2,7 +2,7 @@
 
 use anabranch_client::Client;
 use anabranch_client::Stream;
-use anabranch_model::{KeyHash, NewEvent, Segment, Sequence, Timestamp, WriterId};
+use anabranch_model::{KeyHash, NewEvent, Retention, Segment, Sequence, StreamSettings, Timestamp, WriterId};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_wire::calls::events::{Append, Sequenced, Source, Write};
 use anabranch_wire::rpc::{Peer, PeerSettings};
@@ -100,6 +100,23 @@ fn a_retry_can_be_checked_for_as_long_as_is_promised_even_if_the_last_answer_was
         world.heal();
         unheard.await.unwrap();
         assert_eq!(rig.audit().await, 2);
+    });
+}
+
+#[test]
+fn a_quiet_streams_events_expire_though_its_leader_keeps_changing() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, Tuning::default(), 1).await;
+        let retention = Retention { age: Some(60 * SECOND), bytes: None };
+        rig.stream.configure(StreamSettings { retention, autoscale: None }).await.unwrap();
+        rig.write(1, 0).await.unwrap();
+        for _ in 0..5 {
+            world.sleep(30 * SECOND).await;
+            let leader = rig.leader().await;
+            leader.crash();
+            leader.start();
+        }
+        assert!(world.count("retention_enforced") > 0);
     });
 }
 

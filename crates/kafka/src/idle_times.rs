@@ -1,0 +1,48 @@
+//! For how long each of a shard's groups or transactional ids has been idle, counting only time that the store has lived through.
+//!
+//! A row's stamp alone would not do. One machine's clock may be all that a cluster has, and a restored backup has old stamps
+//! though no client has had a chance to come back. So a coordinator counts by its monotonic clock. A row that it has loaded
+//! begins with the age that it had at the shard's last write.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anabranch_model::Timestamp;
+
+use crate::coordinators::Tables;
+
+pub struct IdleTimes(BTreeMap<String, Idle>);
+
+struct Idle {
+    stamp: Timestamp,
+    first_seen: Instant,
+    age_then: Duration,
+}
+
+impl IdleTimes {
+    /// `rows` are those of `tables` that it is to follow, each with the time of its last change.
+    pub fn at_load(tables: &Tables, rows: Vec<(String, Timestamp)>, now: Instant) -> Self {
+        let stamps = (tables.groups.values().map(|it| it.changed_at))
+            .chain(tables.offsets.values().map(|it| it.at))
+            .chain(tables.transactional_ids.values().map(|it| it.changed_at));
+        let last_write = stamps.max().unwrap_or_default();
+        let idle = |stamp| Idle { stamp, first_seen: now, age_then: last_write.since(stamp) };
+        Self(rows.into_iter().map(|(name, stamp)| (name, idle(stamp))).collect())
+    }
+
+    /// Takes all the rows again. One that has changed begins at zero.
+    pub fn update(&mut self, rows: Vec<(String, Timestamp)>, now: Instant) {
+        let mut before = std::mem::take(&mut self.0);
+        for (name, stamp) in rows {
+            let unchanged = before.remove(&name).filter(|it| it.stamp == stamp);
+            self.0
+                .insert(name, unchanged.unwrap_or(Idle { stamp, first_seen: now, age_then: Duration::ZERO }));
+        }
+    }
+
+    /// The rows that have been idle for `span`, both by this count and by their stamps, each with its stamp.
+    pub fn idle_for(&self, span: Duration, now: Instant, earliest: Timestamp) -> Vec<(String, Timestamp)> {
+        let age = |it: &Idle| (it.age_then + (now - it.first_seen)).min(earliest.since(it.stamp));
+        self.0.iter().filter(|(_, it)| age(it) >= span).map(|(name, it)| (name.clone(), it.stamp)).collect()
+    }
+}
