@@ -6,6 +6,7 @@ mod caller;
 mod draft;
 mod groups;
 mod pages;
+mod pauses;
 mod read;
 mod read_ahead;
 mod recent;
@@ -22,7 +23,7 @@ use anabranch_registry::{QuotaStore, Registry};
 use axum::extract::{FromRequestParts, Query};
 use axum::http::header;
 use axum::http::request::Parts;
-use axum::routing::{get, post, put};
+use axum::routing::{MethodRouter, delete, get, post, put};
 use axum::{Router, middleware};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -60,16 +61,20 @@ pub fn routes(env: &Env, host: Address, registry: &Registry) -> Router {
         read_ahead: read_ahead::SharedRoom::default(),
         idle_sources: Arc::default(),
     });
+    let pauses = pauses::Pauses::watch(env);
+    let change = |handlers: MethodRouter<Arc<Gateway>>| {
+        handlers.route_layer(middleware::from_fn_with_state(pauses.clone(), pauses::refuse_if_late))
+    };
     Router::new()
         .route("/v1/request-ids", post(request_id::issue))
-        .route("/v1/streams", get(streams::list).post(streams::create))
-        .route("/v1/streams/{stream}", get(streams::describe).delete(streams::delete))
-        .route("/v1/streams/{stream}/settings", put(streams::configure))
+        .route("/v1/streams", get(streams::list).merge(change(post(streams::create))))
+        .route("/v1/streams/{stream}", get(streams::describe).merge(change(delete(streams::delete))))
+        .route("/v1/streams/{stream}/settings", change(put(streams::configure)))
         .route(
             "/v1/streams/{stream}/compaction",
-            put(streams::start_compaction).delete(streams::stop_compaction),
+            change(put(streams::start_compaction).delete(streams::stop_compaction)),
         )
-        .route("/v1/streams/{stream}/scale", post(streams::scale))
+        .route("/v1/streams/{stream}/scale", change(post(streams::scale)))
         .route("/v1/streams/{stream}/cut", post(streams::cut))
         .route("/v1/streams/{stream}/events", get(read::page).post(append::event))
         .route("/v1/streams/{stream}/batch", post(append::batch))
@@ -77,11 +82,11 @@ pub fn routes(env: &Env, host: Address, registry: &Registry) -> Router {
         .route("/v1/streams/{stream}/writer", post(writers::open).delete(writers::forget))
         .route("/v1/streams/{stream}/writer/unlock", post(writers::unlock))
         .route("/v1/groups", get(groups::list))
-        .route("/v1/groups/{group}", get(groups::describe).delete(groups::delete))
+        .route("/v1/groups/{group}", get(groups::describe).merge(change(delete(groups::delete))))
         .route("/v1/groups/{group}/state", get(groups::state))
-        .route("/v1/groups/{group}/reset", post(groups::reset))
+        .route("/v1/groups/{group}/reset", change(post(groups::reset)))
         .route("/v1/groups/{group}/evict", post(groups::evict))
-        .route("/v1/groups/{group}/skip", post(groups::skip))
+        .route("/v1/groups/{group}/skip", change(post(groups::skip)))
         .route_layer(middleware::from_fn_with_state(Limits::new(env, quotas), admit))
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
         .with_state(gateway)

@@ -1,5 +1,6 @@
 //! The HTTP API's answers at moments that only a simulated cluster can hit every time.
 
+mod late;
 mod reads;
 mod repeats;
 
