@@ -43,6 +43,7 @@ mod tls_layer;
 mod token_bucket;
 mod token_file;
 mod wakefulness;
+pub mod whole_file;
 
 /// Makes an `async fn` give a boxed future, which is compiled once, in its own crate.
 ///

@@ -43,13 +43,7 @@ impl RealDisk {
         let Folder { path, handle, .. } = &*disk.0;
         // An earlier process may have died before its new files, or the new folder itself, were durable.
         handle.sync_all()?;
-        for parent in path.ancestors().skip(1).filter_map(|parent| File::open(parent).ok()) {
-            // A read-only file system above the folder has nothing to sync, and may say so with an error.
-            parent.sync_all().or_else(|error| match error.kind() {
-                io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem => Ok(()),
-                _ => Err(error),
-            })?;
-        }
+        crate::whole_file::sync_folders_above(path)?;
         Ok(disk)
     }
 

@@ -9,9 +9,10 @@ use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use time::{Duration, OffsetDateTime};
 
-use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, unusable, write_private};
+use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, unusable, write_durably, write_private};
 
 const CA_KEY_FILE: &str = "ca.key";
+const PUBLIC: u32 = 0o666;
 const CA_LIFETIME: Duration = Duration::days(3650);
 /// The longest that every browser takes from a private authority.
 const NODE_LIFETIME: Duration = Duration::days(825);
@@ -29,15 +30,18 @@ impl Authority {
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let (key_path, ca_path) = (folder.join(CA_KEY_FILE), folder.join(CA_FILE));
-        if !ca_path.try_exists().map_err(unusable(&ca_path))? {
+        let is_new = !ca_path.try_exists().map_err(unusable(&ca_path))?;
+        if is_new {
             fs::create_dir_all(folder).map_err(unusable(folder))?;
-            let key = new_key().map_err(unusable(&key_path))?;
-            write_private(&key_path, &key.serialize_pem())?;
-            let certificate = params.self_signed(&key).map_err(unusable(&ca_path))?;
-            fs::write(&ca_path, certificate.pem()).map_err(unusable(&ca_path))?;
+            write_private(&key_path, &new_key().map_err(unusable(&key_path))?.serialize_pem())?;
         }
         let key = text::read_file(&key_path).map_err(unusable(&key_path))?;
         let key = KeyPair::from_pem(&key).map_err(|_| unusable(&key_path)("it holds no key"))?;
+        // Earlier releases synced only the key, so a power cut may have emptied this.
+        if is_new || fs::metadata(&ca_path).is_ok_and(|it| it.len() == 0) {
+            let certificate = params.self_signed(&key).map_err(unusable(&ca_path))?;
+            write_durably(&ca_path, &certificate.pem(), PUBLIC)?;
+        }
         Ok(Self { folder: folder.into(), issuer: Issuer::new(params, key) })
     }
 
@@ -64,8 +68,13 @@ impl Authority {
         let certificate = params.signed_by(&key, &self.issuer).map_err(unusable(&folder))?;
         fs::create_dir_all(&folder).map_err(unusable(&folder))?;
         write_private(&folder.join(KEY_FILE), &key.serialize_pem())?;
-        fs::write(folder.join(CERTIFICATE_FILE), certificate.pem()).map_err(unusable(&folder))?;
-        fs::copy(self.folder.join(CA_FILE), folder.join(CA_FILE)).map_err(unusable(&folder))?;
+        write_durably(&folder.join(CERTIFICATE_FILE), &certificate.pem(), PUBLIC)?;
+        let ca_path = self.folder.join(CA_FILE);
+        write_durably(
+            &folder.join(CA_FILE),
+            &text::read_file(&ca_path).map_err(unusable(&ca_path))?,
+            PUBLIC,
+        )?;
         Ok(folder)
     }
 }
@@ -83,4 +92,17 @@ fn params(subject: &str, names: &[&str], lifetime: Duration) -> Result<Certifica
     params.not_before = OffsetDateTime::now_utc() - Duration::DAY;
     params.not_after = params.not_before + lifetime;
     Ok(params)
+}
+
+#[test]
+fn certificates_that_a_power_cut_has_emptied_are_made_again_under_the_same_key() {
+    let folder = tempfile::tempdir().unwrap();
+    let issue = || Authority::open(folder.path()).unwrap().issue(&["node"]).unwrap();
+    let (certs, read) = (issue(), |path: PathBuf| fs::read(path).unwrap());
+    let key = read(folder.path().join(CA_KEY_FILE));
+    for path in [folder.path().join(CA_FILE), certs.join(CA_FILE), certs.join(CERTIFICATE_FILE)] {
+        fs::write(path, "").unwrap();
+    }
+    issue();
+    assert!(read(folder.path().join(CA_KEY_FILE)) == key && !read(certs.join(CA_FILE)).is_empty());
 }

@@ -23,18 +23,19 @@ pub use credentials::{CA_VARIABLE, Credentials, TOKEN_VARIABLE};
 pub use node::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, NodeCerts};
 
 use std::fmt::Display;
-use std::fs::File;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anabranch_model::{Error, Result};
+use anabranch_platform::whole_file;
 
-/// Writes a file that only its owner can read.
+/// Writes a file that only its owner can read, unless it has been opened to others since it was first written.
 pub fn write_private(path: &Path, text: &str) -> Result<()> {
-    let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
-        .map_err(unusable(path))
+    write_durably(path, text, 0o600)
+}
+
+fn write_durably(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let written = whole_file::replace(path, text.as_bytes(), mode);
+    written.and_then(|()| whole_file::sync_folders_above(path)).map_err(unusable(path))
 }
 
 fn unusable<E: Display>(path: &Path) -> impl Fn(E) -> Error {

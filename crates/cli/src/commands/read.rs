@@ -1,12 +1,13 @@
 //! `anabranch read`.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::path::PathBuf;
 
 use anabranch_client::{ReadOptions, Reader, Start, StoredEvent, Stream, parse_time};
 use anabranch_model::{KeyShare, StreamName, Timestamp, Token};
-use anabranch_platform::text;
+use anabranch_platform::{text, whole_file};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use futures::FutureExt;
@@ -176,16 +177,15 @@ impl Settings {
     fn note_position(&self, reader: &Reader) -> Result<()> {
         let Some(path) = &self.position_file else { return Ok(()) };
         let token = Token::from(reader.position());
-        replace(path, &format!("{token}\n")).with_context(|| format!("cannot write {}", path.display()))
+        sync_output().context("cannot sync the output")?;
+        crate::paths::resolve(path)
+            .and_then(|path| whole_file::replace(&path, format!("{token}\n").as_bytes(), 0o666))
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 }
 
-/// A crash leaves the old text or the new. A link stays, and its target is replaced.
-fn replace(path: &Path, text: &str) -> io::Result<()> {
-    let path = crate::paths::resolve(path)?;
-    let draft = path.with_added_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_data()?;
-    fs::rename(draft, path)
+/// The position must not outlast a power cut without the events before it. A pipe or a terminal has nothing to sync.
+fn sync_output() -> io::Result<()> {
+    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if output.metadata()?.is_file() { output.sync_data() } else { Ok(()) }
 }

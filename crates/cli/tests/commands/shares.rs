@@ -37,6 +37,17 @@ fn a_start_that_a_position_file_overrides_is_mentioned() {
     assert!(String::from_utf8_lossy(&again.stderr).contains("going on from the position file"));
 }
 
+/// Files in `/proc` are regular, take writes, and cannot be synced.
+#[test]
+fn no_position_is_noted_unless_the_output_has_been_synced() {
+    let shell = Shell::with_streams(&["s"]);
+    shell.pipe("one", "write s");
+    let output = std::fs::File::options().write(true).open("/proc/thread-self/comm").unwrap();
+    let read = shell.command("read s --position-file p").stdout(output).output().unwrap();
+    assert!(String::from_utf8_lossy(&read.stderr).contains("cannot sync the output"), "{read:?}");
+    assert_eq!(shell.run("read s --position-file p"), "one");
+}
+
 #[test]
 fn a_position_file_that_is_a_link_stays_one_even_before_its_target_exists() {
     let shell = Shell::with_streams(&["s"]);
