@@ -35,8 +35,8 @@ zero bytes and lines that end in CR alone. --zero and --raw take any bytes, and 
 
 --key-separator splits a line at the first separator. It does not parse CSV: quotes and spaces are kept, and a header is an event.
 
---csv takes commas, semicolons, tabs or bars, as the header has them. Blank rows and repeats of the header are left out, and spaces
-round a key or a column's name are dropped. With --csv or --key-field, --json is only the form of the answer.
+--csv takes commas, semicolons, tabs or bars, as the header has them. Blank rows are left out, and so are repeats of a header of several
+columns, with a note. Spaces round a key or a column's name are dropped. With --csv or --key-field, --json is only the form of the answer.
 
 With --json, each line is an object: {"key": "k", "data": "text"}. `data` may be any JSON value but
 null. For bytes that are not text there are `key_base64` and `data_base64`. `time_us` and `sequence` are optional.

@@ -9,6 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder, Terminator};
 use serde::Serializer;
 
+use crate::output::note;
+
 const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
 /// Even a row whose quotes are all doubled is then too long for an event.
 const MAX_ROW_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
@@ -39,7 +41,9 @@ impl<'a> Rows<'a> {
         if self.row.is_empty() {
             self.first_line = number;
         }
-        self.add(str::from_utf8(line)?).with_context(|| format!("line {}", self.first_line))
+        // Python's `csv` module ends lines in CR CR LF on Windows, unless it is told otherwise.
+        self.add(str::from_utf8(line)?.trim_end_matches('\r'))
+            .with_context(|| format!("line {}", self.first_line))
     }
 
     pub fn finish(&self) -> Result<()> {
@@ -67,7 +71,7 @@ impl<'a> Rows<'a> {
         let Some(header) = &self.header else { return self.seek_header(start).map(|()| None) };
         let Some(fields) = self.splitters[0].split(&self.row, start) else { return Ok(None) };
         self.row.clear();
-        header.event(&fields?)
+        header.event(&fields?, self.first_line)
     }
 
     /// The delimiter is the one that gives the key's column, among the most others.
@@ -109,10 +113,15 @@ impl<'a> Rows<'a> {
 }
 
 impl Header {
-    fn event(&self, fields: &[String]) -> Result<Option<Given<'static>>> {
+    fn event(&self, fields: &[String], line: u64) -> Result<Option<Given<'static>>> {
         let trimmed = || fields.iter().map(|field| field.trim());
-        // Files that have been joined repeat the header.
-        if trimmed().all(str::is_empty) || trimmed().eq(&self.names) {
+        if trimmed().all(str::is_empty) {
+            return Ok(None);
+        }
+        // Files that have been joined repeat the header. But one value alone can well be its column's name.
+        let may_be_header = self.names.len() > 1;
+        if may_be_header && trimmed().eq(&self.names) {
+            note(format_args!("line {line} repeats the header, and is left out"));
             return Ok(None);
         }
         ensure!(
@@ -121,13 +130,14 @@ impl Header {
             fields.len(),
             self.names.len()
         );
-        let has_every_name = self.names.iter().all(|name| trimmed().any(|field| field == name));
+        let has_every_name =
+            may_be_header && self.names.iter().all(|name| trimmed().any(|field| field == name));
         ensure!(!has_every_name, "it is a header with the columns in another order; write that file apart");
         let key = fields[self.key_at].trim();
         ensure!(!key.is_empty(), "its column {:?} is empty, so it has no key", self.names[self.key_at]);
         let columns =
             (1..).zip(&self.names).zip(fields).filter_map(|((number, name), field)| match name.is_empty() {
-                true => (!field.is_empty()).then(|| (Cow::from(format!("column {number}")), field)),
+                true => (!field.is_empty()).then(|| (Cow::from(self.spare_name(number)), field)),
                 false => Some((name.into(), field)),
             });
         let mut payload = Vec::new();
@@ -137,6 +147,15 @@ impl Header {
             payload: payload.into(),
             ..Given::default()
         }))
+    }
+
+    /// For a column that has none. No other column has it.
+    fn spare_name(&self, number: usize) -> String {
+        let mut name = format!("column {number}");
+        while self.names.contains(&name) {
+            name.push('_');
+        }
+        name
     }
 }
 

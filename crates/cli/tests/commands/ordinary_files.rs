@@ -150,6 +150,18 @@ fn csv_gives_the_same_events_however_it_was_delimited_quoted_and_saved() {
 }
 
 #[test]
+fn csv_loses_no_row_or_column_that_only_looks_like_a_header_or_a_name() {
+    let shell = Shell::with_streams(&[]);
+    for (input, events) in [
+        ("card\na\ncard\n", "a={\"card\":\"a\"}\0card={\"card\":\"card\"}\0"),
+        ("card,sum\r\r\na,1\r\r\n", "a={\"card\":\"a\",\"sum\":\"1\"}\0"),
+        ("card,,column 2\na,1,2\n", "a={\"card\":\"a\",\"column 2_\":\"1\",\"column 2\":\"2\"}\0"),
+    ] {
+        assert_eq!(String::from_utf8_lossy(&stored(&shell, input, CSV)), events, "{input:?}");
+    }
+}
+
+#[test]
 fn a_bad_row_is_named_by_its_line_and_only_the_rows_before_it_are_stored() {
     let shell = Shell::with_streams(&["s"]);
     let (write, start) = (format!("write s{CSV}"), "card,note\na,\"1\n2\"\n");
