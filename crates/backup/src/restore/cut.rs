@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::target::Target;
 use crate::tuning::CONCURRENT_FILES;
 
-fn name(cluster: ClusterId, from: &Restoration) -> String {
+pub(super) fn name(cluster: ClusterId, from: &Restoration) -> String {
     let (number, time) = from.backup;
     format!("{}restored-{cluster}-{number}-{}", cluster_folder(from.folder.unwrap_or(cluster)), time.0)
 }

@@ -9,6 +9,7 @@
 mod cut;
 mod locks;
 mod objects;
+mod own_locks;
 mod promotion;
 mod seeds;
 
@@ -91,7 +92,7 @@ impl Restore {
         self.progress.begin("tidying up", 0);
         let cut = cut::find(self.storage.as_ref().unwrap_or(&self.target), &client, &from);
         let (cut, ()) = futures::try_join!(cut, self.tidy(from.folder.unwrap_or(cluster)))?;
-        locks::lift(&client, &from, self.assurances).await?;
+        locks::lift(self.storage.as_ref().unwrap_or(&self.target), &client, &from, self.assurances).await?;
         let token = locks::issue_admin_token(&self.target.env, &client, &from).await?;
         Ok(Restored { cluster, from, cut, existed: existing.is_some(), token })
     }
@@ -210,6 +211,9 @@ impl Restore {
                 self.require_still_chosen(&backup).await?;
             }
             cut::save(self.storage.as_ref().unwrap_or(target), cluster, &from, backup.summary()?.cut).await?;
+            let mut own_locks = seeds.own_locks;
+            own_locks.tokens = seeds.access.as_ref().map_or(Ok(Vec::new()), Tokens::not_suspended_among)?;
+            locks::save(self.storage.as_ref().unwrap_or(target), cluster, &from, &own_locks).await?;
             let recorded = from.clone().record(&self.registry, cluster).await?;
             self.require_no_other_backup(cluster, &backup).await?;
             let Some(saved) = seeds.access else { return Ok(()) };

@@ -7,6 +7,7 @@ use anabranch_host::backup::{ContainerSeed, SavedWriters, SeedContext, visible_s
 use anabranch_model::{ClusterId, ContainerId, Error, Gap, LogId, Result, Timestamp};
 use anabranch_wire::calls::backup::{AccessRecords, WriterEvent};
 
+use super::own_locks::OwnLocks;
 use crate::contents::Contents;
 use crate::index::Backup;
 use crate::target::Target;
@@ -19,6 +20,8 @@ pub struct Seeds {
     pub access: Option<AccessRecords>,
     /// For containers that come later.
     pub gaps: Vec<Gap>,
+    /// It has no tokens yet.
+    pub own_locks: OwnLocks,
 }
 
 impl Seeds {
@@ -60,6 +63,9 @@ impl Seeds {
             Vec::from_iter(segments.iter().map(|it| (it.segment.container, it.stream, it.segment.id)));
         let gaps = Gaps::new(&news, skipped_streams, cluster);
         let mut writers = fold(news, &placed);
+        let living = writers.values().flat_map(|it| &it.living);
+        let own_locks =
+            OwnLocks::of_names(living.map(|(life, saved)| (life.stream, life.name, saved.is_locked)));
         for (_, saved) in writers.values_mut().flat_map(|it| &mut it.living) {
             saved.is_locked |= locks_names;
         }
@@ -85,7 +91,7 @@ impl Seeds {
             let seed = ContainerSeed { writers, ..containers.remove(&id).unwrap_or_default() };
             logs.push((LogId::Container(id), seed.encode(&context)?));
         }
-        Ok(Self { logs, access, gaps: gaps.of_others })
+        Ok(Self { logs, access, gaps: gaps.of_others, own_locks })
     }
 
     pub fn containers(&self) -> u32 {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_model::{Error, Result};
+use anabranch_model::{Error, Result, TokenId};
 use anabranch_platform::Env;
 use anabranch_wire::calls::backup::AccessRecords;
 use bytes::Bytes;
@@ -55,6 +55,13 @@ impl Tokens {
         }
         let imports = stream::iter(records).map(|(key, value)| import(registry, key, value, suspends));
         imports.buffer_unordered(CONCURRENT_IMPORTS).try_collect().await
+    }
+
+    pub fn not_suspended_among(records: &AccessRecords) -> Result<Vec<TokenId>> {
+        let tokens = records.iter().filter(|(key, _)| key.starts_with(TokenRecord::FOLDER));
+        let tokens: Vec<TokenRecord> =
+            tokens.map(|(_, value)| migration::decode(value)).collect::<Result<_>>()?;
+        Ok(tokens.iter().filter(|it| !it.description.suspended).map(|it| it.hash.id()).collect())
     }
 }
 

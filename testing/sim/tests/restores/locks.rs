@@ -156,6 +156,36 @@ fn a_move_that_locks_nothing_keeps_the_locks_of_an_earlier_restore() {
     });
 }
 
+/// Restores a backup of `site` on new nodes without assurances, and then runs that again with them.
+async fn move_and_repeat(site: &Arc<Deployment>, client: &Client, assurances: Assurances) -> Arc<Deployment> {
+    let mut run = Run::start(client, &elsewhere(site), Kind::Single, &Progress::default()).await.unwrap();
+    let site = replace(site, run.back_up().await.unwrap().backup.heir(), 2).await;
+    for assurances in [Assurances::default(), assurances] {
+        let (target, storage) = (elsewhere(&site), Some(target(&site)));
+        site.finish("the move", Restore { target, storage, assurances, ..promotion(&site) }.run()).await;
+    }
+    site
+}
+
+#[test]
+fn a_repeated_restore_lifts_no_lock_of_an_earlier_one() {
+    World::run(1, async |world| {
+        let (old, client) = two_streams(&world).await;
+        let (site, client) = promote(&old, &back_up(&old, &client).await, 2).await;
+        client.stream("a").await.unwrap().unlock_writer("till").await.unwrap();
+        client.stream("b").await.unwrap().unlock_all_writers().await.unwrap();
+        let site = move_and_repeat(&site, &client, NEVER_REUSED).await;
+        assert_eq!(locked(&site.client().await).await, [false, true, false, false]);
+    });
+    World::run(1, async |world| {
+        let (old, client, tokens) = secure_site(&world).await;
+        let (site, client) = promote(&old, &back_up(&old, &client).await, 1).await;
+        client.resume_token(tokens[0].hash().id()).await.unwrap();
+        let site = move_and_repeat(&site, &client, KEEP_TOKENS).await;
+        assert_eq!(good(&site, &tokens).await, [true, false, false]);
+    });
+}
+
 /// Three tokens of the client `bank`, which may write anywhere.
 async fn secure_site(world: &World) -> (Arc<Deployment>, Client, [Secret; 3]) {
     world.set_tls(Credential::node());
