@@ -1,8 +1,9 @@
 //! Who a client is, and what it may do. The listener itself has a node's rights, so every request is checked here.
 //!
 //! Calls that change topics are made with the client's own token, so the controller applies its rights and its quotas,
-//! and the host logs them.
+//! and the host logs them. Administrative changes to groups and transactional ids are logged here.
 
+use std::fmt::Display;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -139,7 +140,31 @@ impl Caller {
         )
     }
 
-    /// What has no owner dates from before the cluster was secure, and goes to the next client to use it.
+    /// For undoing what a group or a transaction has done in these topics. A client's tokens can have different rights.
+    pub fn require_all<'a>(
+        &self,
+        right: Right,
+        topics: impl Iterator<Item = &'a str>,
+        code: Code,
+    ) -> Outcome<()> {
+        let mut checked = None;
+        let mut topics = topics.filter(|&it| checked.replace(it) != Some(it));
+        topics.try_for_each(|topic| self.require(right, topic)).map_err(|it| it.with_code(code))
+    }
+
+    /// Call it just before an administrative change is made.
+    pub fn log_change(&self, what: impl Display) {
+        self.0.iter().for_each(|bearer| bearer.security.log.allowed(&bearer.who, &what));
+    }
+
+    /// The same, for a call that is routine when the owner makes it.
+    pub fn log_change_unless_own(&self, owner: &Option<ClientName>, what: impl Display) {
+        if owner.is_some() && *owner != self.name() {
+            self.log_change(what);
+        }
+    }
+
+    /// What has no owner dates from before the cluster was secure. The rights to its topics decide who may have it.
     pub fn require_owner(&self, owner: &Option<ClientName>) -> Outcome<()> {
         let Some(bearer @ Bearer { principal, .. }) = self.0.as_deref() else { return Ok(()) };
         let is_own = owner.is_none() || principal.acts_for(owner.as_ref());

@@ -176,6 +176,24 @@ impl Principal {
         self.grants.iter().any(|grant| grant.includes(right) && grant.covers(stream))
     }
 
+    /// Whether it may read every stream that `former` may read, and has each of that one's `write` rights.
+    pub fn may_replace(&self, former: &Self) -> bool {
+        let has = |right, other: &Grant| {
+            self.grants.iter().any(|own| {
+                own.includes(right)
+                    && match other.stream() {
+                        Some(stream) => own.covers(stream),
+                        None => own.stream().is_none() && other.prefix.starts_with(&own.prefix),
+                    }
+            })
+        };
+        former.grants.iter().all(|grant| match grant.right {
+            Right::Read | Right::Admin => has(Right::Read, grant),
+            Right::Write => has(Right::Write, grant),
+            Right::Monitor => true,
+        })
+    }
+
     pub fn may_read_some_stream(&self) -> bool {
         self.grants.iter().any(|grant| grant.includes(Right::Read))
     }

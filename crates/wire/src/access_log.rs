@@ -79,6 +79,12 @@ impl AccessLog {
         }
     }
 
+    /// For a change that has passed every check, and is about to be made.
+    pub fn allowed(&self, who: &Who, what: impl Display) {
+        self.env.count("access_change_logged");
+        line!(info, who, request = clip(what), "allowed");
+    }
+
     /// It comes before the call is acted on, since the node may not live to log the outcome.
     pub(crate) fn requested(&self, who: &Who, request: &str) {
         if self.take_line(who) {

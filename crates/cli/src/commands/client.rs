@@ -43,7 +43,8 @@ enum Action {
     Free {
         name: ClientName,
 
-        /// Also deletes its reader groups, with their positions
+        /// Also deletes its reader groups, with their positions. Otherwise an administrator of a group's sources can take
+        /// it over, and so can a client that is given this one's rights, or --write 'state~GROUP~SOURCE*'
         #[arg(long)]
         groups: bool,
     },

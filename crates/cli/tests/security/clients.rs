@@ -130,6 +130,38 @@ fn a_freed_clients_group_and_state_pass_to_the_next_client_to_join() -> Result<(
 }
 
 #[test]
+fn a_freed_group_goes_to_no_client_with_fewer_rights_unless_its_token_names_the_group() -> Result<()> {
+    use anabranch_client::Right::{Read, Write};
+    Rig::secure(async |rig| {
+        rig.stream("s").await?;
+        let join = async |token: &_, group| {
+            let client = connect(&rig.bearing(token), &rig.hosts()).await?;
+            anyhow::Ok(client.stream("s").await?.worker(group, Default::default()).await.map(drop))
+        };
+        let former = rig.token("ann", &[(Read, "s"), (Read, "pii"), (Write, "out")]).await?;
+        for group in ["g", "h"] {
+            join(&former, group).await??;
+        }
+        rig.root.revoke_token(former.hash().id()).await?;
+        client_command(rig, "free ann")?;
+        for (name, rights, group, is_heir) in [
+            ("bob", &[(Read, "s"), (Write, "out")][..], "g", false),
+            ("cat", &[(Read, "")], "g", false),
+            ("dan", &[(Read, "s"), (Write, "state~g~s")], "h", false),
+            ("dan", &[(Read, "s"), (Write, "state~g~s")], "g", true),
+            ("eve", &[(Read, ""), (Write, "o")], "h", true),
+        ] {
+            let joined = join(&rig.token(name, rights).await?, group).await?;
+            assert!(
+                matches!((&joined, is_heir), (Ok(()), true) | (Err(Error::Denied(_)), false)),
+                "{name}: {joined:?}"
+            );
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn a_late_call_to_free_a_client_leaves_what_it_has_done_with_a_later_token() -> Result<()> {
     Rig::secure(async |rig| {
         rig.stream("s").await?;

@@ -8,8 +8,10 @@
 //! name: the call is refused or does nothing, unless it creates the thing, which is then the caller's.
 
 use anabranch_model::{
-    ClientId, ClientName, Error, GroupName, Principal, Result, Right, StreamId, StreamName, TxnId, codec,
+    ChangelogName, ClientId, ClientName, Error, GroupName, Principal, Result, Right, StreamId, StreamName,
+    TxnId, codec,
 };
+use anabranch_registry::Tokens;
 use anabranch_wire::calls::control::{
     Commit, ControlCall, GetOwner, Identified, Identify, Membership, OnBehalfOf, Receipt, StateOrigin,
 };
@@ -23,6 +25,7 @@ use crate::state::{Bounds, State};
 pub struct Rules<'a> {
     principal: &'a Principal,
     state: &'a State,
+    tokens: Option<&'a Tokens>,
 }
 
 /// `None` is a node.
@@ -34,13 +37,17 @@ impl Leader {
     pub(super) fn authorize(&self, call: &ControlCall, caller: &Option<OnBehalfOf>) -> Result<()> {
         let state = self.state();
         match (caller, call) {
-            (Some(OnBehalfOf { principal, .. }), _) => Rules { principal, state }.check(call),
+            (Some(OnBehalfOf { principal, .. }), _) => self.rules_for(principal).check(call),
             (None, _) if !self.context.env.is_secure() => Ok(()),
             (None, ControlCall::JoinGroup(call)) => require_trusted_group(state, &call.request.group, None),
-            // A node's group has no owner, so a reader can take it while the node is a member.
+            // A node's group has no owner, so a client can inherit it while the node is a member.
             (None, ControlCall::Poll(call)) => require_trusted_group(state, &call.request.member.group, None),
             (None, _) => Ok(()),
         }
+    }
+
+    fn rules_for<'a>(&'a self, principal: &'a Principal) -> Rules<'a> {
+        Rules { principal, state: self.state(), tokens: self.context.tokens.as_ref() }
     }
 
     /// The host that passed the call on may not have heard of a revocation.
@@ -64,9 +71,7 @@ impl Leader {
 
     /// Whether a listing may show the caller what `shows` asks about.
     pub(super) fn shows(&self, shows: impl FnOnce(Rules) -> bool) -> bool {
-        self.caller
-            .as_ref()
-            .is_none_or(|OnBehalfOf { principal, .. }| shows(Rules { principal, state: self.state() }))
+        self.caller.as_ref().is_none_or(|OnBehalfOf { principal, .. }| shows(self.rules_for(principal)))
     }
 
     pub(super) fn bounds(&self) -> Bounds<'_> {
@@ -161,14 +166,13 @@ impl Rules<'_> {
                     .try_for_each(|source| self.stream(Right::Read, source.0))?;
                 self.state.new_origin(&call.request).map_or(Ok(()), |origin| self.origin(origin))?;
                 let (groups, group) = (&self.state.groups, &call.request.group);
-                if let Some(sources_of_freed) = groups.sources_of(group).filter(|_| groups.is_freed(group)) {
-                    return self.streams(Right::Read, &sources_of_freed);
+                match groups.owner(group) {
+                    Some(owner) if owner.is_none() || groups.is_freed(group) => {
+                        return self.inheritance(group, owner.as_ref());
+                    }
+                    _ => self.group(group)?,
                 }
-                match groups.sources_of(group).filter(|_| groups.owner(group) == Some(&None)) {
-                    Some(sources_of_unowned) => self.streams(Right::Read, &sources_of_unowned),
-                    None => (self.group(group))
-                        .and_then(|()| require_trusted_group(self.state, group, Some(&principal.client))),
-                }?;
+                require_trusted_group(self.state, group, Some(&principal.client))?;
                 self.state_of(group)
             }
             C::Poll(call) => self.group(&call.request.member.group),
@@ -229,7 +233,7 @@ impl Rules<'_> {
         self.principal.require_that(allowed, "may not use another client's transaction")
     }
 
-    /// A group is its owner's, and its stream's administrators'. One without an owner becomes the next joiner's.
+    /// A group is its owner's, and its stream's administrators'.
     pub fn group(&self, name: &GroupName) -> Result<()> {
         let Some(sources) = self.state.groups.sources_of(name) else { return Ok(()) };
         self.streams(Right::Read, &sources)?;
@@ -238,7 +242,30 @@ impl Rules<'_> {
         self.principal.require_that(allowed, "may not use another client's group")
     }
 
-    /// Whoever takes a group that has no owner would otherwise get its state, or lock out those who may have that.
+    /// For joining a group that has no owner, or whose owner has been freed. That makes it the caller's, with a position
+    /// and with state that may hold anything that the former owner could read.
+    fn inheritance(&self, group: &GroupName, former: Option<&ClientName>) -> Result<()> {
+        let (principal, State { groups, streams, .. }) = (self.principal, self.state);
+        let sources = groups.sources_of(group).unwrap_or_default();
+        self.streams(Right::Read, &sources)?;
+        let is_successor = |former| {
+            let tokens = self.tokens.map(|it| it.principals_of(former)).unwrap_or_default();
+            !tokens.is_empty()
+                && !groups.is_administrators(group)
+                && tokens.iter().all(|it| principal.may_replace(it))
+        };
+        if former.is_some_and(|it| *it == principal.client || is_successor(it))
+            || self.streams(Right::Admin, &sources).is_ok()
+        {
+            return Ok(());
+        }
+        let names = Vec::from_iter(sources.iter().filter_map(|&id| Some(&streams.get(id).ok()?.name)));
+        let name = ChangelogName::of(group, &names, None)?;
+        let remedy = format_args!("may not take over group {group}; it needs --write '{name}*'");
+        principal.require_that(principal.may(Right::Write, &name), remedy)
+    }
+
+    /// State that was first kept without an owner stays so, and each of its group's tokens must name it.
     fn state_of(&self, group: &GroupName) -> Result<()> {
         let changelog = self.state.groups.changelog(group).and_then(|id| self.state.streams.get(id).ok());
         changelog.map_or(Ok(()), |it| {

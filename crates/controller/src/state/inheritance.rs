@@ -1,6 +1,6 @@
 //! Passes a freed client's groups on.
 //!
-//! Such a group stays charged to the freed client until another joins it. It then becomes that one's, and so does its
+//! Such a group stays charged to the freed client until another that has the right joins it. It then becomes that one's, and so does its
 //! changelog. Rights to a changelog follow from the owner in its name, so it is renamed, here and in its containers.
 
 use anabranch_model::{ChangelogName, ClientName, Error, Result, StreamName};

@@ -95,7 +95,7 @@ fn naming_another_clients_attempt_or_round_does_not_lead_into_its_transaction() 
 }
 
 #[test]
-fn a_group_without_an_owner_is_closed_to_a_reader_until_it_joins() {
+fn a_group_without_an_owner_goes_only_to_an_administrator_or_a_reader_that_names_it() {
     run(1, 1, async |cluster @ Cluster { client, .. }| {
         let stream = client.create_stream("payments", 1, Default::default()).await.unwrap();
         let _worker = stream.worker("scoring", Default::default()).await.unwrap();
@@ -103,10 +103,15 @@ fn a_group_without_an_owner_is_closed_to_a_reader_until_it_joins() {
         let (member, generation) = (group.members[0].name.clone(), group.members[0].generation);
         let leave = LeaveGroup { member: Membership { group: group.name, member, generation } };
         let [ann, bob] = [
-            Caller::new(cluster, "ann", &[(Read, "")]).await,
-            Caller::new(cluster, "bob", &[(Read, "")]).await,
+            Caller::new(cluster, "ann", &[(Read, ""), (Write, "state~scoring~payments")]).await,
+            Caller::new(cluster, "bob", &[(Read, ""), (Write, "")]).await,
         ];
         assert!(matches!(ann.call(&leave).await, Err(Error::Denied(_))));
+        assert!(matches!(bob.join(stream.id(), "scoring", "bob").await, Err(Error::Denied(_))));
+        let _other = stream.worker("booking", Default::default()).await.unwrap();
+        assert!(matches!(ann.join(stream.id(), "booking", "ann").await, Err(Error::Denied(_))));
+        let keeper = Caller::new(cluster, "keeper", &[(Admin, "payments")]).await;
+        keeper.join(stream.id(), "booking", "keeper").await.unwrap();
         ann.join(stream.id(), "scoring", "ann").await.unwrap();
         assert!(matches!(bob.join(stream.id(), "scoring", "bob").await, Err(Error::Denied(_))));
         assert_eq!(ann.call(&leave).await, Ok(()));

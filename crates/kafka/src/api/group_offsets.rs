@@ -139,6 +139,10 @@ pub async fn commit(call: Call, request: OffsetCommitRequest) -> Result<Answer<O
             return groups::vouch(&shard, admitted).await;
         }
         let changes = offsets.changes(&shard, 0)?;
+        if request.member_id.is_empty() {
+            let owner = groups::owner(&shard, &name).flatten();
+            call.caller.log_change_unless_own(&owner, format_args!("OffsetCommit for {name}"));
+        }
         // Only a commit that makes the group keeps the others waiting.
         let written = match groups::first_row(&shard, &name, &call.caller) {
             Some(row) => turn.write([vec![row], changes].concat()).left_future(),
@@ -337,6 +341,7 @@ pub async fn delete(call: Call, request: OffsetDeleteRequest) -> Result<Answer<O
             topics
                 .push(OffsetDeleteResponseTopic::default().with_name(topic.name).with_partitions(partitions));
         }
+        call.caller.log_change(format_args!("OffsetDelete for {name}"));
         turn.write_in_parts(changes).await
     };
     let deleted = delete_all.await;

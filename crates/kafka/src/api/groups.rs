@@ -137,10 +137,12 @@ async fn delete_one(call: &Call, name: &str) -> Outcome<()> {
     let turn = shard.lock(name).await;
     shard.confirm().await?;
     groups::require_use(&shard, name, &call.caller)?;
+    groups::require_topics(&shard, name, &call.caller, anabranch_model::Right::Read)?;
     groups::owner(&shard, name).ok_or_else(groups::not_found)?;
     shard.require_new_connection(call.connection)?;
     if !groups::is_unused(&shard, name) {
         return Err(Failure::new(Code::NonEmptyGroup, "the group is in use"));
     }
+    call.caller.log_change(format_args!("DeleteGroups of {name}"));
     groups::delete(&shard, &turn, name).await
 }

@@ -192,6 +192,8 @@ pub async fn leave(call: Call, request: LeaveGroupRequest) -> Result<Answer<Leav
             shard.require_new_connection(call.connection)?;
         }
         shard.require_room(0)?;
+        let owner = groups::owner(&shard, name).flatten();
+        call.caller.log_change_unless_own(&owner, format_args!("LeaveGroup for {}", name.as_str()));
         let (live, (outcomes, stored)) = Live::enter(&call.broker, &shard, name, |group| {
             let identities = members
                 .iter()

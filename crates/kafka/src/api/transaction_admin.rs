@@ -123,8 +123,12 @@ async fn find(call: &Call, id: &str) -> Outcome<StoredId> {
     shard.confirm().await?;
     let row = shard.tables().transactional_ids.get(id).cloned();
     let row = row.ok_or_else(|| Failure::new(Code::TransactionalIdNotFound, "there is no such id"))?;
-    let denied = || Failure::new(Code::TransactionalIdAuthorizationFailed, "it is another client's id");
-    call.caller.may_watch(&row.owner).then_some(row).ok_or_else(denied)
+    if !call.caller.may_watch(&row.owner) {
+        call.caller
+            .require_owner(&row.owner)
+            .map_err(|it| it.with_code(Code::TransactionalIdAuthorizationFailed))?;
+    }
+    Ok(row)
 }
 
 /// It gives the producers whose open transactions have a partition. Their records have no offsets yet.

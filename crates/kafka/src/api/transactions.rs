@@ -149,6 +149,7 @@ pub async fn end(call: Call, request: EndTxnRequest) -> Result<Answer<EndTxnResp
         let claim = Claim::new(&call.caller, request.producer_id.0, request.producer_epoch)?;
         let ended = Held::with(&call.broker, &request.transactional_id, |held| {
             Box::pin(async move {
+                held.require_right_to_end(&call.caller, "EndTxn")?;
                 if !raises_epoch {
                     held.admit_connection(&claim, call.connection)?;
                 }

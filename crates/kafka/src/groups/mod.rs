@@ -18,7 +18,7 @@ pub mod subscription;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use anabranch_model::{ClientName, Resource};
+use anabranch_model::{ClientName, Resource, Right};
 use kafka_protocol::ResponseError as Code;
 
 pub use self::expiry::{delete, is_unused};
@@ -71,10 +71,19 @@ pub fn require_member(
     inspect(shard, name, |group| group.require_generation(&Identity { id, instance }, generation))
 }
 
-/// Fails unless the caller may change the group, if there is one.
+/// Fails unless the caller may change the group, if there is one. One without an owner would become the caller's.
 pub fn require_use(shard: &Shard, name: &str, caller: &Caller) -> Outcome<()> {
     caller.require_reader()?;
-    caller.require_owner(&owner(shard, name).flatten())
+    match owner(shard, name) {
+        Some(None) if !caller.is_cluster_admin() => require_topics(shard, name, caller, Right::Admin),
+        owner => caller.require_owner(&owner.flatten()),
+    }
+}
+
+/// Fails unless the caller has this right to every topic for which the group has an offset.
+pub fn require_topics(shard: &Shard, name: &str, caller: &Caller, right: Right) -> Outcome<()> {
+    let tables = shard.tables();
+    caller.require_all(right, tables.offsets_of(name).map(|(key, _)| &*key.1), Code::GroupAuthorizationFailed)
 }
 
 /// Fails unless the caller may use the group, or make it. Call it under the group's lock, and keep the result while making one.

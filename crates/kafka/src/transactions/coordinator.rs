@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_client::{Chain, ChainedTransaction, Closed};
-use anabranch_model::{Error, Resource, Segment, Timestamp, TxnId};
+use anabranch_model::{Error, Resource, Right, Segment, Timestamp, TxnId};
 use futures::future::BoxFuture;
 use kafka_protocol::ResponseError as Code;
 use parking_lot::Mutex;
@@ -147,9 +147,7 @@ impl<'a> Held<'a> {
         timeout: Duration,
     ) -> Outcome<ProducerEpoch> {
         let Some(row) = &self.row else { return self.register(caller, timeout).await };
-        caller
-            .require_owner(&row.owner)
-            .map_err(|it| it.with_code(Code::TransactionalIdAuthorizationFailed))?;
+        self.require_right_to_end(caller, "InitProducerId")?;
         match named {
             Some(named) if row.is_just_behind(named) => return Ok(row.producer),
             Some(named) if named != row.producer => return Err(fenced()),
@@ -164,6 +162,16 @@ impl<'a> Held<'a> {
         }
         let producer = row.producer;
         self.save_fenced(row).await.map(|()| producer)
+    }
+
+    /// For a request that ends the open transaction, if there is one.
+    pub fn require_right_to_end(&self, caller: &Caller, request: &str) -> Outcome<()> {
+        let (Some(row), code) = (&self.row, Code::TransactionalIdAuthorizationFailed) else { return Ok(()) };
+        caller.require_owner(&row.owner).map_err(|it| it.with_code(code))?;
+        let topics = row.open().into_iter().flat_map(|txn| txn.topics.values());
+        caller.require_all(Right::Write, topics.map(|(name, _)| name.as_str()), code)?;
+        caller.log_change_unless_own(&row.owner, format_args!("{request} for {}", self.id));
+        Ok(())
     }
 
     /// Its epoch is 0, from which Flink knows that it has no earlier transaction to abort.

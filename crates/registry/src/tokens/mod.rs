@@ -14,7 +14,9 @@ use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use anabranch_model::{Error, NodeName, Principal, Result, Secret, Timestamp, TokenHash, TokenId};
+use anabranch_model::{
+    ClientName, Error, NodeName, Principal, Result, Secret, Timestamp, TokenHash, TokenId,
+};
 use anabranch_platform::{Env, Task};
 use anabranch_wire::calls::tokens::{BAD_TOKEN, TokenDescription};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -92,6 +94,12 @@ struct Known {
 }
 
 impl Tokens {
+    /// What each of a client's tokens allows, or allowed until it ended.
+    pub fn principals_of(&self, client: &ClientName) -> Vec<Arc<Principal>> {
+        let issued = self.0.known.issued.borrow();
+        issued.values().map(|it| &it.principal).filter(|it| it.client == *client).cloned().collect()
+    }
+
     pub fn follow(env: &Env, registry: Registry) -> Self {
         let mut shared = registry.tokens.lock();
         let following = Weak::upgrade(&shared).unwrap_or_else(|| {

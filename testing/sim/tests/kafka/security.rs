@@ -388,6 +388,78 @@ fn a_clients_narrow_token_can_neither_end_its_transaction_nor_disturb_its_group(
 }
 
 #[test]
+fn a_token_to_another_topic_neither_deletes_its_clients_group_nor_ends_its_transaction() {
+    World::run(1, |world| async move {
+        let site = secure_site(&world).await;
+        let full = site.token("app", &[(Right::Read, TOPIC), (Right::Write, TOPIC)]).await;
+        let narrow = site.token("app", &[(Right::Read, "other"), (Right::Write, "other")]).await;
+        let [mut producer, mut other] = [&full, &narrow].map(|token| {
+            let mut producer = Transactor::new(&site.cluster, "till", Protocol::New);
+            producer.coordinator.token = Some(token.reveal());
+            producer
+        });
+        producer.init().await.unwrap();
+        producer.send(TOPIC, 0, &["own"]).await.unwrap();
+        other.producer = producer.producer;
+        let refusals = [other.abort().await, other.commit().await, other.init().await];
+        assert_eq!(refusals, [Err(TransactionalIdAuthorizationFailed); 3]);
+        producer.commit().await.unwrap();
+
+        site.member_with("group", &full).commit(TOPIC, &[(0, 5)]).await.unwrap();
+        let request = DeleteGroupsRequest::default().with_groups_names(vec![GroupId("group".into())]);
+        let code = |it: &DeleteGroupsResponse| it.results[0].error_code;
+        for (token, expected) in [(&narrow, GroupAuthorizationFailed.code()), (&full, 0)] {
+            assert_eq!(code(&site.member_with("group", token).ask(&request, 2, code).await), expected);
+        }
+    });
+}
+
+#[test]
+fn changes_to_a_group_and_to_anothers_id_are_logged() {
+    World::run(1, |world| async move {
+        let site = secure_site(&world).await;
+        let owner = site.token("app", &[(Right::Read, TOPIC), (Right::Write, TOPIC)]).await;
+        let admin = site.token("night-shift", &[(Right::Admin, "")]).await;
+        for (token, lines) in [(&owner, 0), (&owner, 0), (&admin, 2)] {
+            site.member_with("group", token).commit(TOPIC, &[(0, 5)]).await.unwrap();
+            let mut producer = Transactor::new(&site.cluster, "till", Protocol::New);
+            producer.coordinator.token = Some(token.reveal());
+            producer.init().await.unwrap();
+            assert_eq!(world.count("access_change_logged"), lines);
+        }
+        let request = DeleteGroupsRequest::default().with_groups_names(vec![GroupId("group".into())]);
+        site.member_with("group", &owner).ask(&request, 2, |it| it.results[0].error_code).await;
+        assert_eq!(world.count("access_change_logged"), 3);
+    });
+}
+
+#[test]
+fn a_group_from_before_security_goes_only_to_an_administrator_of_its_topics() {
+    World::run(1, |world| async move {
+        let site = Site::tuned(&world, Tuning { hosts: 1, ..Tuning::default() }, 1).await;
+        Member::new(&site.cluster, "group").commit(TOPIC, &[(0, 5)]).await.unwrap();
+        let Site { mut rig, topic, cluster } = site;
+        let processes = rig.deployment.cluster.processes();
+        anabranch_registry::Security::set(&rig.deployment.registry(), true).await.unwrap();
+        processes.iter().for_each(|it| it.crash());
+        world.set_tls(Credential::node());
+        processes.iter().for_each(|it| it.start());
+        rig.client = rig.deployment.client().await;
+        let env = world.env().with_tls(Some(Credential::NONE));
+        let site = Site { rig, topic, cluster: Cluster { env, ..cluster } };
+
+        for (client, right, expected) in [
+            ("dashboard", Right::Read, Err(GroupAuthorizationFailed)),
+            ("app", Right::Admin, Ok(())),
+            ("app", Right::Read, Ok(())),
+        ] {
+            let token = site.token(client, &[(right, TOPIC)]).await;
+            assert_eq!(site.member_with("group", &token).commit(TOPIC, &[(0, 6)]).await, expected);
+        }
+    });
+}
+
+#[test]
 fn requests_that_come_together_pass_no_quota() {
     World::run(1, |world| async move {
         let site = secure_site(&world).await;
