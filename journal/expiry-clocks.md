@@ -15,8 +15,8 @@ Timers stay on the worker's clock, as K2 says, so the worker's schedule now keep
 
 ## Kafka's groups and ids
 
-Under `anabranch up` there is no second clock, and after the restore of an old backup every clock is right and every group looks idle. So a coordinator also counts idle time by its monotonic clock, and a row goes only when both agree. A loaded row begins with the age that it had at its shard's last write.
-A stored count would be exact, but needs a new kind of row. The cost of doing without: in a shard that nobody writes to, each change of coordinator loses the time since the last write, so its groups can stay for longer than 30 days.
+Under `anabranch up` there is no second clock, and after the restore of an old backup every clock is right and every group looks idle. So a coordinator also counts idle time by its monotonic clock, and a row goes only when both agree. A loaded row begins with the age that it had at its shard's last write, but is at least a thirtieth of its time short of the limit. Without that, one write and one restart after a restore were enough to forget it.
+A stored count would be exact, but needs a new kind of row. The cost of doing without: in a shard that nobody writes to, each change of coordinator loses the time since the last write, so its groups can stay for longer than 30 days. A coordinator that never lasts for a day forgets no group.
 
 ## Every other reading of a wall clock
 
@@ -31,4 +31,4 @@ A stored count would be exact, but needs a new kind of row. The cost of doing wi
 ## What is left
 
 If the worker and every host are on one machine, and they *start* while its clock is ahead, values expire. Nothing there differs from a long stop. A jump while they run counts only after ten minutes.
-A coordinator on such a machine forgets idle groups if a client writes to their shard under the wrong clock, and the coordinator then restarts under it.
+A coordinator on such a machine forgets idle groups if a client writes to their shard under the wrong clock, and the coordinator then restarts and runs for a day under it.

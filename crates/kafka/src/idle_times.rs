@@ -2,7 +2,8 @@
 //!
 //! A row's stamp alone would not do. One machine's clock may be all that a cluster has, and a restored backup has old stamps
 //! though no client has had a chance to come back. So a coordinator counts by its monotonic clock. A row that it has loaded
-//! begins with the age that it had at the shard's last write.
+//! begins with the age that it had at the shard's last write. That write may itself have followed a restore or a wrong clock,
+//! so the last part of every row's time must pass under one coordinator.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -10,6 +11,9 @@ use std::time::{Duration, Instant};
 use anabranch_model::Timestamp;
 
 use crate::coordinators::Tables;
+
+/// That last part is a day of a group's 30.
+const WITNESSED_SHARE: u32 = 30;
 
 pub struct IdleTimes(BTreeMap<String, Idle>);
 
@@ -42,7 +46,8 @@ impl IdleTimes {
 
     /// The rows that have been idle for `span`, both by this count and by their stamps, each with its stamp.
     pub fn idle_for(&self, span: Duration, now: Instant, earliest: Timestamp) -> Vec<(String, Timestamp)> {
-        let age = |it: &Idle| (it.age_then + (now - it.first_seen)).min(earliest.since(it.stamp));
+        let counted = |it: &Idle| it.age_then.min(span - span / WITNESSED_SHARE) + (now - it.first_seen);
+        let age = |it: &Idle| counted(it).min(earliest.since(it.stamp));
         self.0.iter().filter(|(_, it)| age(it) >= span).map(|(name, it)| (name.clone(), it.stamp)).collect()
     }
 }
