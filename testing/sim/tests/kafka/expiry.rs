@@ -31,7 +31,10 @@ fn groups_and_ids_outlast_a_year_that_the_store_has_not_lived_through() {
             world.sleep(150 * SECOND).await;
             assert_eq!(member.committed(TOPIC, 0).await, Ok(7));
             for number in 0..100 {
-                Member::new(&site.cluster, &format!("other-{number}")).commit(TOPIC, &[(0, 1)]).await.unwrap();
+                Member::new(&site.cluster, &format!("other-{number}"))
+                    .commit(TOPIC, &[(0, 1)])
+                    .await
+                    .unwrap();
             }
             restart_hosts(&site);
         }
