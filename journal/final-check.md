@@ -25,7 +25,7 @@ The servers and clients were *frozen* at a55e8217, after which only the command'
 | --- | --- | --- |
 | The simulator's `copies`, seed 840210008 | An event that was written to a running copy was in the original | **The store's, open, and a wrong answer:** [bug 2373](bugs/2373-copys-client-writes-to-the-original.md) |
 | Three storms and three scenarios with Kafka's clients, at 1e2d5d67 | The group that copies a topic stood still for two minutes, mostly after hosts had restarted | **The store's:** [bug 2180](bugs/2180-librdkafka-aborts-after-a-hosts-restart.md), whose fix was then being written. In the one run that was traced, librdkafka was waiting for a broker that it had discarded. The first storm's client had also been fenced, and did not start again |
-| Two storms of four, and three runs of nine of the scenarios of etcd, with Kafka's clients, at a55e8217 | The same, after hosts had restarted within seconds of each other | **The store's, and open:** [what is left of that bug](bugs/2180-librdkafka-aborts-after-a-hosts-restart.md#what-is-left). Two were traced to a `send_offsets_to_transaction` that never returned. Restarting the producer ends it |
+| Two storms of four, and three runs of nine of the scenarios of etcd, with Kafka's clients, at a55e8217 | The same, after hosts had restarted within seconds of each other | **The store's, and open:** [what is left of that bug](bugs/2180-librdkafka-aborts-after-a-hosts-restart.md#what-was-left). Two were traced to a `send_offsets_to_transaction` that never returned. Restarting the producer ends it |
 | The simulator's `restore`, seed 840101003 | No backup in 150 s | **The store's, and open:** [bug 2372](bugs/2372-slow-backup-of-tiny-blocks.md) |
 | `late-log-server`, twice | Nothing went on | **A weaker promise,** [by design](bugs/1831-two-of-three-servers-are-not-enough.md). The scenario now declares the lost server lost |
 | The simulator's `redelivery`, seed 840003046 | A log server with a budget of 1 MB used 71 KB more | It fits what is left of [bug 2122](bugs/2122-keeper-outgrows-a-tiny-budget.md), and was not traced further |

@@ -21,9 +21,7 @@ Only replies about named topics list it. Administrators' clients ask for none, a
 
 `a_dead_broker_leads_nothing_but_stays_listed_beside_topics_for_a_minute`, and the test above. In three more runs of 150 s, no call took over 5.9 s. Those had a release build, and the earlier ones a debug build.
 
-## What is left
+## What was left
 
-A producer can still hang if the coordinator is away for over a minute, and the producer sends no offsets in that minute. So can one that asks a listener which started while the coordinator was away.
-
-[The final check](../final-check.md) met the second case with the fix in place, after every host had restarted at once. Its log shows librdkafka discarding brokers within a second of the restart, and then never returning from `send_offsets_to_transaction`, despite a timeout of 10 s.
-`anabranch-audit scenarios old-etcd-disks --slowdown 10 --kafka-python …` reproduces it in some runs. A new listener knows only the hosts that have answered it, so a cure must keep the listeners' addresses where it can find them, or hold back its first replies.
+[The final check](../final-check.md) still met the hang after every host had restarted at once. This file blamed a new listener's short list of brokers, and that was wrong.
+With all its brokers down, librdkafka discards them by itself, before any Metadata reply. So listing departed brokers cures only the case in which some connection survives. [Bug 2649](2649-librdkafka-hangs-after-its-connections-break.md) has the rest.

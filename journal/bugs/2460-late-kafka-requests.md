@@ -29,4 +29,4 @@ librdkafka's administrator does not repeat a request after a closed connection, 
 
 ## What is left
 
-As in Kafka, a late request other than a transaction's is served if its coordinator has never changed.
+A late request other than a transaction's was still served if its coordinator had never changed, until [bug 2613](2613-held-commit-moves-a-group-back.md) was fixed.

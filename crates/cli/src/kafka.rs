@@ -64,7 +64,8 @@ impl KafkaArgs {
         let runtime = runtime.enable_all().build()?;
         let run =
             async move {
-                let env = Env::real().with_tls(certs).reporting_with(&host_env);
+                let (env, express) = Env::real_with_express();
+                let env = env.with_tls(certs).reporting_with(&host_env);
                 let listener = bind(&env, "kafka", &wanted).await;
                 let address = listener.as_ref().map(|it| it.address());
                 listening
@@ -73,7 +74,11 @@ impl KafkaArgs {
                     }))
                     .ok();
                 if let (Ok(listener), Ok(settings)) = (listener, allowed.await) {
-                    let Err(error) = anabranch_kafka::run(env, listener, settings, security).await;
+                    let Err(error) = tokio::select! {
+                        biased;
+                        () = express => unreachable!("it lasts as long as the env"),
+                        stopped = anabranch_kafka::run(env, listener, settings, security) => stopped,
+                    };
                     tracing::error!(%error, "the Kafka listener has stopped");
                 }
             };

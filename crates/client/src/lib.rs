@@ -40,6 +40,7 @@ mod offset_gaps;
 mod open_streams;
 mod position;
 mod prefetch;
+mod reach;
 mod reader;
 mod restored;
 mod resumable;

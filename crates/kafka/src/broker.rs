@@ -15,14 +15,15 @@ use crate::access::Security;
 use crate::brokers::Brokers;
 use crate::cached::Cached;
 use crate::coordinators::Coordinators;
+use crate::late::{self, Aborts, Term};
 use crate::memory::Memory;
 use crate::metrics::{self, Traffic};
 use crate::partition::Partitions;
 use crate::places::Places;
 use crate::topics::Topics;
 use crate::tuning::{
-    CALL_DEADLINE, LONGEST_WAIT, MEMORY_BYTES_PER_CONNECTION, MEMORY_BYTES_PER_TLS_CONNECTION,
-    OFFSETS_KEPT_FOR, TRANSACTIONAL_IDS_KEPT_FOR,
+    CALL_DEADLINE, CLIENT_PROBE_INTERVAL, LONGEST_WAIT, MEMORY_BYTES_PER_CONNECTION,
+    MEMORY_BYTES_PER_TLS_CONNECTION, OFFSETS_KEPT_FOR, TRANSACTIONAL_IDS_KEPT_FOR,
 };
 use crate::{connection, retention, transactions};
 
@@ -70,8 +71,8 @@ pub(crate) struct Broker {
     pub topics: Arc<Topics>,
     pub partitions: Partitions,
     pub coordinators: Coordinators,
-    /// Random, so that its connections are not mistaken for those of another listener or an earlier run.
-    pub run: u64,
+    pub term: Term,
+    pub aborts: Aborts,
     /// How many it has taken.
     pub connections: AtomicU64,
 }
@@ -90,19 +91,22 @@ pub async fn run(
     }
     let broker = Broker::connect(&env, settings, security).await;
     metrics::report(&broker);
+    let ticking = broker.clone();
+    let _ticks = env.spawn_ahead(async move { ticking.term.tick().await });
+    let _watch = env.spawn(late::watch_host(broker.clone()));
     let _takeovers = env.spawn(broker.clone().take_up_shards());
     let _calls = env.spawn(transactions::remote::serve(broker.clone()));
     let _tasks = (env.spawn(retention::run(broker.clone())), env.spawn(broker.clone().drop_what_is_idle()));
     let mut backoff = Backoff::default();
     loop {
-        let Ok(socket) = listener.accept().await else {
+        let Ok(socket) = listener.accept_and_probe(CLIENT_PROBE_INTERVAL).await else {
             backoff.wait(&env).await;
             continue;
         };
         backoff.reset();
-        match broker.places.admit() {
-            Some((place, evicted)) => {
-                env.spawn(connection::serve(broker.clone(), socket, place, evicted)).detach()
+        match broker.term.present().and_then(|term| Some((term, broker.places.admit()?))) {
+            Some((term, (place, evicted))) => {
+                env.spawn(connection::serve(broker.clone(), term, socket, place, evicted)).detach()
             }
             None => env.count("kafka_connection_refused"),
         }
@@ -142,7 +146,8 @@ impl Broker {
             security,
             places: Places::new(connections),
             traffic: Traffic::default(),
-            run: env.random(),
+            term: Term::new(env),
+            aborts: Aborts::default(),
             connections: AtomicU64::new(0),
             env: env.clone(),
             memory: Memory::new(settings.memory_bytes),

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anabranch_client::Client;
 use anabranch_model::{Address, Checksum, ContainerId, Result, StreamMap};
@@ -83,18 +83,24 @@ impl Brokers {
         nodes.extend(nodes.is_empty().then(|| own.clone()));
         let mut departed = last.as_ref().map(|last| last.departed.clone()).unwrap_or_default();
         departed.retain(|_, (since, _)| now < *since + DEPARTED_LISTED_FOR);
-        let listed = last.as_ref().map_or(std::slice::from_ref(&own), |last| &last.nodes);
-        departed.extend(listed.iter().map(|node| (node.id, (now, node.clone()))));
+        let listed = last.iter().flat_map(|last| &last.nodes).chain([&own]);
+        departed.extend(listed.map(|node| (node.id, (now, node.clone()))));
         departed.retain(|id, _| nodes.iter().all(|node| node.id != *id));
         Ok(Self { nodes, own: own.id, owners, departed, routes_version: routes.version, answers })
     }
 
-    /// Those that were up a short while ago, and lead nothing now.
+    /// Those that were up `within` so long, and lead nothing now. This listener is among them for as long as it is out.
     ///
     /// librdkafka discards a broker that is no longer listed. If that was a group's coordinator, its producer then waits for
     /// it without end. While it is listed, the producer fails to reach it, and asks for the next coordinator.
-    pub fn departed(&self) -> impl Iterator<Item = &Node> {
-        self.departed.values().map(|(_, node)| node)
+    pub fn departed(&self, within: Duration, now: Instant) -> impl Iterator<Item = &Node> {
+        let is_listed = move |(since, node): &&(Instant, Node)| now < *since + within || node.id == self.own;
+        self.departed.values().filter(is_listed).map(|(_, node)| node)
+    }
+
+    /// Whether this listener's host is out of the routes, as when it has been drained.
+    pub fn has_departed(&self) -> bool {
+        self.departed.contains_key(&self.own)
     }
 
     pub fn leader(&self, map: &StreamMap, partition: Partition) -> BrokerId {

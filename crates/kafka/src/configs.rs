@@ -160,7 +160,7 @@ impl Configs {
         self.has_policy(DELETE)
     }
 
-    fn has_policy(&self, policy: &str) -> bool {
+    pub fn has_policy(&self, policy: &str) -> bool {
         self.0.get(POLICY).map_or(DELETE, String::as_str).contains(policy)
     }
 

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anabranch_platform::Socket;
 use bytes::Bytes;
+use futures::FutureExt;
 use kafka_protocol::messages::ApiKey;
 use tokio::io::{
     AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader,
@@ -22,12 +23,20 @@ use crate::broker::Broker;
 use crate::places::Place;
 use crate::request::{Close, Frame, Reply};
 use crate::sasl;
+use crate::transactions::Software;
 use crate::tuning::*;
 
 /// `evicted` fails if the connection must give way to another before its client is known.
-pub async fn serve(broker: Arc<Broker>, socket: Socket, place: Place, evicted: oneshot::Receiver<()>) {
+pub async fn serve(
+    broker: Arc<Broker>,
+    term: u64,
+    socket: Socket,
+    place: Place,
+    evicted: oneshot::Receiver<()>,
+) {
     let peer = socket.peer;
-    let Err(Close(why)) = converse(broker, socket, place, evicted).await;
+    let ended = broker.term.within(term, converse(broker.clone(), socket, place, evicted).boxed()).await;
+    let Err(Close(why)) = ended.unwrap_or_else(|| Err("its term has ended".into()));
     tracing::debug!(?peer, why, "a Kafka connection has ended");
 }
 
@@ -37,7 +46,7 @@ async fn converse(
     mut place: Place,
     evicted: oneshot::Receiver<()>,
 ) -> Result<Infallible, Close> {
-    let (env, peer) = (&broker.env, socket.peer);
+    let (env, peer, software) = (&broker.env, socket.peer, Software::default());
     let identify = async {
         let Some(security) = &broker.security else {
             place.settle(&Caller::ANYONE);
@@ -46,7 +55,9 @@ async fn converse(
         let Socket { mut reader, mut writer, .. } =
             env.pace_handshake(peer, security.tls.accept(socket)).await?;
         let caller =
-            sasl::authenticate(&broker, security, (&mut reader, &mut writer), peer, |it| place.settle(it));
+            sasl::authenticate(&broker, security, (&mut reader, &mut writer), peer, &software, |it| {
+                place.settle(it)
+            });
         caller.await.map(|caller| (reader, writer, caller))
     };
     let (reader, writer, caller) = tokio::select! {
@@ -54,7 +65,7 @@ async fn converse(
         Err(_) = evicted => return Err("it has no place".into()),
         identified = env.timeout(AUTHENTICATION_TIMEOUT, Box::pin(identify)) => identified.ok_or("it showed no token")??,
     };
-    let session = Arc::new(Session::new(broker.clone(), caller, peer));
+    let session = Arc::new(Session::new(broker.clone(), caller, peer, software));
     let ((sender, pending), unanswered) = (mpsc::channel(PIPELINED_REQUESTS), watch::Sender::new(0));
     let reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
     tokio::select! {
@@ -72,11 +83,20 @@ async fn take_requests(
     unanswered: &watch::Sender<usize>,
 ) -> Result<Infallible, Close> {
     let (env, mut count, mut overtakes) = (&session.broker.env, unanswered.subscribe(), false);
+    let mut last_key = ApiKey::ApiVersions;
     loop {
+        // librdkafka can wait for ever for a group's coordinator that it has itself discarded. It looks again only when one
+        // of its connections changes state.
+        if last_key == ApiKey::AddOffsetsToTxn {
+            env.timeout(OFFSETS_EXPECTED_WITHIN, reader.fill_buf())
+                .await
+                .ok_or("its producer may be stuck")??;
+        }
         let limit = |key| if key == ApiKey::Produce as i16 { MAX_PRODUCE_BYTES } else { MAX_REQUEST_BYTES };
         let frame = read_frame(&session.broker, &mut reader, limit).await?;
         session.broker.partitions.bulk().wait(frame.bytes.len()).await;
         let key = frame.header()?.key;
+        last_key = key;
         let is_pipelined = key == ApiKey::Produce;
         let awaits_rebalance = matches!(key, ApiKey::JoinGroup | ApiKey::SyncGroup);
         let timeout = if awaits_rebalance { REBALANCE_REQUEST_TIMEOUT } else { REQUEST_TIMEOUT };

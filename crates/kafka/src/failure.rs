@@ -5,13 +5,11 @@ use anabranch_records::Flaw;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::protocol::StrBytes;
 
-use crate::request::Close;
-
 /// A message may quote a client's text, and must fit in a string of the protocol.
 const MAX_MESSAGE_BYTES: usize = 512;
 
-/// A request with this outcome gets no reply, and its connection is closed. Its client then sends it again, if it still means it.
-const OLD_CONNECTION: Code = Code::NetworkException;
+/// For a batch that may be [late](crate::late). Its request gets no reply, and its connection is closed.
+pub const OLD_CONNECTION: Code = Code::NetworkException;
 
 pub type Outcome<T> = Result<T, Failure>;
 
@@ -65,14 +63,6 @@ impl Failure {
 /// The code and the message of an outcome, as most replies have them.
 pub fn error_fields<T>(outcome: &Outcome<T>) -> (i16, Option<StrBytes>) {
     outcome.as_ref().err().map_or((0, None), |failure| (failure.code.code(), Some(failure.message.clone())))
-}
-
-/// Comes before the reply to any request that can fail with [`Failure::old_connection`].
-pub fn close_if_late<T>(outcome: &Outcome<T>) -> Result<(), Close> {
-    match outcome {
-        Err(Failure { code: OLD_CONNECTION, .. }) => Err("its request may be a late copy".into()),
-        _ => Ok(()),
-    }
 }
 
 impl From<Error> for Failure {

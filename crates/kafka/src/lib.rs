@@ -8,6 +8,7 @@
 //! | `connection`, `request`, `memory` | frames, their order, and the limits on what clients can make a listener hold |
 //! | `sasl`, `access`, `places` | who a client is, what it may do, and how many connections it may have |
 //! | `api` | one file for each of Kafka's calls. Every request passes through `api::take` |
+//! | `late` | closes the connection of a request that could have been overtaken |
 //! | `brokers`, `topics`, `configs` | what is known of the cluster, which may be a little old |
 //! | `partition` | counts a partition's records, and stores each producer's batch once |
 //! | `coordinators` | the fenced log that keeps groups and transactional ids |
@@ -30,6 +31,7 @@ mod failure;
 mod fingerprint;
 mod groups;
 mod idle_times;
+mod late;
 mod losses;
 mod memory;
 mod metrics;

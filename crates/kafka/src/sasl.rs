@@ -20,6 +20,7 @@ use crate::broker::Broker;
 use crate::connection::{read_frame, write_reply};
 use crate::failure::{Failure, error_fields};
 use crate::request::Close;
+use crate::transactions::Software;
 use crate::tuning::MAX_STRANGERS_REQUEST_BYTES;
 
 const PLAIN: &str = "PLAIN";
@@ -34,6 +35,7 @@ pub async fn authenticate(
     security: &Arc<Security>,
     (reader, writer): (&mut (impl AsyncRead + Unpin), &mut (impl AsyncWrite + Unpin)),
     address: Option<IpAddr>,
+    software: &Software,
     admit: impl FnOnce(&Caller) -> bool,
 ) -> Result<Caller, Close> {
     let mut mechanism = None;
@@ -41,7 +43,10 @@ pub async fn authenticate(
         let frame = read_frame(broker, reader, |_| MAX_STRANGERS_REQUEST_BYTES).await?;
         let header = frame.header()?;
         let reply = match (header.key, &mechanism) {
-            (ApiKey::ApiVersions, _) => api::versions(header)?,
+            (ApiKey::ApiVersions, _) => {
+                software.note_api_versions(&frame);
+                api::versions(header)?
+            }
             (ApiKey::SaslHandshake, None) => {
                 let (request, _): (SaslHandshakeRequest, _) = frame.decode(&broker.memory).await?;
                 let refusal = match request.mechanism.as_str() {

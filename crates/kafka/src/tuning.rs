@@ -36,6 +36,26 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
 /// A member waits for the others for as long as the slowest asks, and closes its connection when it has had enough.
 pub const REBALANCE_REQUEST_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
+/// A client is taken to wait at least so long for a reply. It is the timeout that the guide advises.
+pub const SHORTEST_CLIENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// An idle connection that loses its packets is broken after two to three times this, with any request that is stuck in it.
+pub const CLIENT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// While a change of topics is under way.
+pub const CONTROLLER_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// An idle listener wakes so often, to tell idleness from a pause.
+pub const TERM_TICK: Duration = Duration::from_millis(250);
+/// It is just under [`SHORTEST_CLIENT_TIMEOUT`], and longer than a host may be silent before it loses its containers.
+pub const LONGEST_PAUSE: Duration = Duration::from_millis(1750);
+/// After a pause. The system took those connections meanwhile, and their requests may be as old.
+pub const BACKLOG_DROPPED_FOR: Duration = Duration::from_millis(100);
+/// A host to which most others are silent turns Kafka's clients away, unless a container answers in this time.
+pub const CUT_OFF_PATIENCE: Duration = Duration::from_secs(2);
+pub const HOSTS_ASKED_WHEN_CUT_OFF: usize = 3;
+/// No producer has given a batch up, and had the next stored by another leader, in less time. A wrong guess costs a retry.
+pub const SHORTEST_OVERTAKING: Duration = Duration::from_millis(500);
+/// librdkafka sends a transaction's offsets at once, and looks for another coordinator at most once a second.
+pub const OFFSETS_EXPECTED_WITHIN: Duration = Duration::from_secs(3);
+
 /// A fetch gives no more than this, unless its first batch is larger.
 pub const MAX_FETCH_BYTES: usize = 8 << 20;
 /// How many partitions one request reads from the store at once, and how far ahead in each.
@@ -67,6 +87,8 @@ pub const REFRESH_PATIENCE: Duration = Duration::from_millis(500);
 pub const ADDRESSES_USABLE_FOR: Duration = Duration::from_secs(10);
 /// Long enough for a restart, and for a producer's next transaction. See [`Brokers::departed`](crate::brokers::Brokers::departed).
 pub const DEPARTED_LISTED_FOR: Duration = Duration::from_secs(60);
+/// As in Kafka, even to administrators. A client discards a broker that is not listed, with the requests that wait for it.
+pub const DEPARTED_LISTED_TO_ALL_FOR: Duration = Duration::from_secs(6);
 /// A topic or a partition that no client has named for so long is dropped from memory.
 pub const IDLE_PARTITION_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -165,6 +187,12 @@ pub const MAX_TRANSACTION_PARTITIONS: usize = 10_000;
 pub const MEMORY_BYTES_PER_TRANSACTION_PARTITION: usize = 64;
 /// A connection remembers where to write so many partitions, and asks the coordinator again for any more.
 pub const MAX_GRANTS: usize = 256;
+/// Of the runs of epochs that ended with a commit. Each takeover or abort ends one.
+pub const MAX_COMMITTED_RUNS: usize = 16;
+/// A leader that has heard of more forgets them all, and each then has to connect again.
+pub const MAX_ABORTING_PRODUCERS: usize = 20_000;
+/// A partition's end that waits for a transaction asks its coordinator again so often.
+pub const PENDING_CHECKED_EVERY: Duration = Duration::from_millis(500);
 /// A producer that takes an id over waits no longer than this for the last one's shadows to be closed.
 pub const FENCE_PATIENCE: Duration = Duration::from_secs(1);
 /// A coordinator that is silent for so long may have been replaced, which takes about a second.

@@ -28,7 +28,7 @@ pub const CUT: Format = Format::new("cut", "a cut or a position", 2);
 /// The names of a backup's files, its index and its attachments.
 pub const BACKUP: Format = Format::new("backup", "a backup", 4);
 /// The rows in which Kafka's listeners keep groups and transactional ids.
-pub const COORDINATORS_LOG: Format = Format::new("coordinators-log", "the log of Kafka's coordinators", 1);
+pub const COORDINATORS_LOG: Format = Format::new("coordinators-log", "the log of Kafka's coordinators", 2);
 /// Those in any other version are counted again.
 pub const CHECKPOINTS: Format = Format::new("checkpoints", "a Kafka partition's checkpoints", 1);
 

@@ -145,10 +145,10 @@ impl Env {
         self.0.platform.thread()
     }
 
-    /// The same, but what it counts is among the other's metrics.
+    /// The same, for a part of the other's node. What it counts is among the other's metrics, and it has the other's level.
     #[must_use]
     pub fn reporting_with(&self, other: &Self) -> Self {
-        self.with(|it| it.metrics = other.0.metrics.clone())
+        self.with(|it| (it.metrics, it.level) = (other.0.metrics.clone(), other.0.level.clone()))
     }
 
     /// The same machine, as if it had just started another build. It is for tests of upgrades.

@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
 
 use anabranch_model::Address;
 use async_trait::async_trait;
@@ -49,6 +50,12 @@ pub trait Listener: Send {
     fn address(&self) -> Address;
 
     async fn accept(&mut self) -> io::Result<Socket>;
+
+    /// For a protocol without heartbeats. On a real network the system probes the peer whenever the connection has been
+    /// idle for `interval`, and breaks it when two probes in a row get no answer.
+    async fn accept_and_probe(&mut self, _interval: Duration) -> io::Result<Socket> {
+        self.accept().await
+    }
 }
 
 /// A port for datagrams, each of which arrives whole, any number of times, and in any order.

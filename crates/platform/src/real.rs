@@ -226,11 +226,22 @@ impl Listener for TcpListener {
         let (stream, peer) = TcpListener::accept(self).await?;
         Ok(Socket { peer: Some(peer.ip()), ..accepted::socket(tuned(stream)?) })
     }
+
+    async fn accept_and_probe(&mut self, interval: Duration) -> io::Result<Socket> {
+        let (stream, peer) = TcpListener::accept(self).await?;
+        Ok(Socket { peer: Some(peer.ip()), ..accepted::socket(probed(stream, interval)?) })
+    }
 }
 
 fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
+    Ok(stream)
+}
+
+fn probed(stream: TcpStream, interval: Duration) -> io::Result<TcpStream> {
+    let (stream, probes) = (tuned(stream)?, TcpKeepalive::new().with_time(interval).with_interval(interval));
+    SockRef::from(&stream).set_tcp_keepalive(&probes.with_retries(2))?;
     Ok(stream)
 }
 

@@ -1,4 +1,5 @@
-//! Fetch. Any listener serves any partition, and gives the same bytes.
+//! Fetch. Any listener serves any partition, and gives the same bytes. But one whose host has left the routes sends its
+//! consumers on, since it may soon be stopped.
 //!
 //! A client that is told that its offset is out of range jumps to the start or the end, and so repeats or skips records.
 //! That is therefore never said from an old view: a head only moves on, and the end is asked for first.
@@ -45,9 +46,11 @@ pub async fn fetch(
     }
     let (env, limit_bytes) = (&broker.env, bytes_of(request.max_bytes));
     let deadline = env.now() + wait_of(request.max_wait_ms);
+    let has_departed = broker.brokers.recent().await?.has_departed();
     let (mut found, is_loader) = (Vec::new(), local_state::is_loader(&client_id));
     for asked in &request.topics {
         let topic = broker.topics.recent_for(&caller, Right::Read, &asked.topic).await;
+        let topic = if has_departed { Err(Failure::try_again("this broker has left")) } else { topic };
         found.extend(
             asked.partitions.iter().map(|partition| find(&broker, topic.clone(), partition, is_loader)),
         );

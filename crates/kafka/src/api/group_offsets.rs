@@ -31,7 +31,7 @@ use kafka_protocol::messages::{
 use super::{Answer, Budget, Call};
 use crate::access::Caller;
 use crate::coordinators::{Change, Shard};
-use crate::failure::{Failure, Outcome, close_if_late, error_fields};
+use crate::failure::{Failure, Outcome, error_fields};
 use crate::groups::{self, Committed, Group, Identity, OffsetKey, hooks};
 use crate::request::Close;
 use crate::topics::{Age, Topic};
@@ -124,7 +124,6 @@ pub async fn commit(call: Call, request: OffsetCommitRequest) -> Result<Answer<O
     }
     let store = async {
         let shard = groups::shard_of(&call.broker, &name).await?;
-        shard.require_new_connection(call.connection)?;
         if offsets.is_being_cut {
             call.caller.require_reader()?;
             call.broker.coordinators.await_earlier_cuts(&shard).await?;
@@ -152,7 +151,6 @@ pub async fn commit(call: Call, request: OffsetCommitRequest) -> Result<Answer<O
         written.await
     };
     let (stored, mut outcomes) = (store.await, outcomes.into_iter());
-    close_if_late(&stored)?;
     let mut answer = |index| {
         let outcome = stored.clone().and(outcomes.next().expect("each partition has one"));
         OffsetCommitResponsePartition::default()
@@ -319,7 +317,6 @@ pub async fn delete(call: Call, request: OffsetDeleteRequest) -> Result<Answer<O
         shard.confirm().await?;
         groups::require_use(&shard, &name, &call.caller)?;
         groups::owner(&shard, &name).ok_or_else(groups::not_found)?;
-        shard.require_new_connection(call.connection)?;
         let subscribed = groups::inspect(&shard, &name, |group| subscriptions(group));
         let subscribed =
             subscribed.ok_or_else(|| Failure::new(Code::NonEmptyGroup, "the group has members"))?;
@@ -345,7 +342,6 @@ pub async fn delete(call: Call, request: OffsetDeleteRequest) -> Result<Answer<O
         turn.write_in_parts(changes).await
     };
     let deleted = delete_all.await;
-    close_if_late(&deleted)?;
     let response = OffsetDeleteResponse::default().with_error_code(error_fields(&deleted).0);
     Ok(Answer(if response.error_code == 0 { response.with_topics(topics) } else { response }, None))
 }

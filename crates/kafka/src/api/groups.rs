@@ -15,7 +15,7 @@ use kafka_protocol::protocol::StrBytes;
 
 use super::{Answer, Budget, Call};
 use crate::coordinators::Shard;
-use crate::failure::{Failure, Outcome, close_if_late, error_fields};
+use crate::failure::{Failure, Outcome, error_fields};
 use crate::groups::{self, Group, Live, Phase, StoredMember};
 use crate::request::Close;
 use crate::tuning::MEMORY_BYTES_PER_ROW;
@@ -122,9 +122,7 @@ fn describe_one(group: &Group) -> DescribedGroup {
 pub async fn delete(call: Call, request: DeleteGroupsRequest) -> Result<Answer<DeleteGroupsResponse>, Close> {
     let mut results = Vec::new();
     for name in request.groups_names {
-        let deleted = delete_one(&call, &name).await;
-        close_if_late(&deleted)?;
-        let (code, _) = error_fields(&deleted);
+        let (code, _) = error_fields(&delete_one(&call, &name).await);
         results.push(DeletableGroupResult::default().with_group_id(name).with_error_code(code));
     }
     Ok(Answer(DeleteGroupsResponse::default().with_results(results), None))
@@ -139,7 +137,6 @@ async fn delete_one(call: &Call, name: &str) -> Outcome<()> {
     groups::require_use(&shard, name, &call.caller)?;
     groups::require_topics(&shard, name, &call.caller, anabranch_model::Right::Read)?;
     groups::owner(&shard, name).ok_or_else(groups::not_found)?;
-    shard.require_new_connection(call.connection)?;
     if !groups::is_unused(&shard, name) {
         return Err(Failure::new(Code::NonEmptyGroup, "the group is in use"));
     }

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use anabranch_model::StreamId;
 use futures::future::join_all;
 use kafka_protocol::ResponseError as Code;
-use kafka_protocol::messages::list_offsets_request::ListOffsetsPartition;
+use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
@@ -13,9 +14,11 @@ use tokio::sync::Semaphore;
 
 use super::{Answer, Call, local_state};
 use crate::broker::Broker;
+use crate::configs::Configs;
 use crate::failure::{Failure, Outcome, error_fields};
 use crate::request::Close;
 use crate::topics::Topic;
+use crate::transactions::await_pending;
 use crate::tuning::{CALL_DEADLINE, SCAN_WINDOW_BYTES, SCANS_AT_ONCE};
 
 const LATEST: i64 = -1;
@@ -28,17 +31,33 @@ pub async fn list_offsets(
 ) -> Result<Answer<ListOffsetsResponse>, Close> {
     let (broker, scans, mut topics) = (&*broker, &Semaphore::new(SCANS_AT_ONCE), Vec::new());
     for asked in request.topics {
-        let topic = broker.topics.fresh_for(&caller, &asked.name).await;
-        let shows_gap = local_state::asks_for_loader(&client_id, &asked.name);
-        topics.push(async move {
-            let partitions = join_all(
-                asked.partitions.iter().map(|it| answer(broker, topic.clone(), it, scans, shows_gap)),
-            )
-            .await;
-            ListOffsetsTopicResponse::default().with_name(asked.name).with_partitions(partitions)
-        });
+        topics.push((broker.topics.fresh_for(&caller, &asked.name).await, asked));
     }
-    Ok(Answer(ListOffsetsResponse::default().with_topics(join_all(topics).await), None))
+    let tables = topics
+        .iter()
+        .flat_map(|(topic, asked)| asked.partitions.iter().filter_map(|it| table_end(topic, it)));
+    let pending = || Err(Failure::try_again("a transaction is committing to the partition"));
+    let settled =
+        broker.within(CALL_DEADLINE, await_pending(broker, tables.collect())).await.unwrap_or_else(pending);
+    let answer_all = async |(topic, asked): (Outcome<Arc<Topic>>, ListOffsetsTopic)| {
+        let shows_gap = local_state::asks_for_loader(&client_id, &asked.name);
+        let answer_one = |it| {
+            let topic = table_end(&topic, it).map_or(Ok(()), |_| settled.clone()).and(topic.clone());
+            answer(broker, topic, it, scans, shows_gap)
+        };
+        let partitions = join_all(asked.partitions.iter().map(answer_one)).await;
+        ListOffsetsTopicResponse::default().with_name(asked.name).with_partitions(partitions)
+    };
+    let topics = join_all(topics.into_iter().map(answer_all)).await;
+    Ok(Answer(ListOffsetsResponse::default().with_topics(topics), None))
+}
+
+/// The partition, if a program may be asking how far to load its state. No other end waits, since that takes every coordinator.
+fn table_end(topic: &Outcome<Arc<Topic>>, asked: &ListOffsetsPartition) -> Option<(StreamId, u32)> {
+    let topic = topic.as_ref().ok().filter(|_| asked.timestamp == LATEST)?;
+    let is_table = Configs::of(&topic.description).has_policy("compact")
+        || topic.stream.name().as_str().ends_with("-changelog");
+    Some((topic.stream.id(), topic.partition(asked.partition_index).ok()?.index())).filter(|_| is_table)
 }
 
 async fn answer(

@@ -12,7 +12,7 @@ use kafka_protocol::messages::{
 };
 
 use super::{Answer, Call};
-use crate::failure::{Failure, Outcome, close_if_late, error_fields};
+use crate::failure::{Failure, Outcome, error_fields};
 use crate::groups::{self, Admission, Assigned, Identity, Join, Joined, Live, StoredMember};
 use crate::request::Close;
 use crate::tuning::{MAX_ID_BYTES, MAX_PROTOCOLS, MEMORY_BYTES_PER_ROW, SESSION_TIMEOUTS};
@@ -26,7 +26,6 @@ const BATCHED: i16 = 3;
 pub async fn join(call: Call, request: JoinGroupRequest) -> Result<Answer<JoinGroupResponse>, Close> {
     let (broker, version, mut id) = (call.broker.clone(), call.version, request.member_id.to_string());
     let joined = try_to_join(call, request, &mut id).await;
-    close_if_late(&joined)?;
     let response =
         JoinGroupResponse::default().with_error_code(error_fields(&joined).0).with_member_id(id.into());
     let Ok(Joined { generation, protocol_type, protocol, leader, skips_assignment, members }) = joined else {
@@ -56,10 +55,6 @@ async fn try_to_join(call: Call, request: JoinGroupRequest, id: &mut String) -> 
     let admit = async {
         let _turn = shard.lock(&name).await;
         let _counted = groups::require_access(&shard, &name, &caller).await?;
-        // It takes the place of whichever member has that instance's id by now.
-        if join.member.id.is_empty() && join.member.instance.is_some() {
-            shard.require_new_connection(call.connection)?;
-        }
         let (is_new, growth) =
             groups::inspect(&shard, &name, |it| (it.is_new(&join.member), it.growth(&join.member)));
         // A member is kept once in its group, and once in the tables.
@@ -75,7 +70,7 @@ async fn try_to_join(call: Call, request: JoinGroupRequest, id: &mut String) -> 
         }))
     };
     let (live, admission) = admit.await?;
-    call.release_room();
+    call.begin_to_wait();
     let joined = match admission {
         Ok(Admission::Named(named)) => {
             *id = named;
@@ -162,10 +157,10 @@ async fn try_to_sync(call: Call, request: SyncGroupRequest) -> Outcome<Assigned>
         {
             return Err(Failure::new(Code::InconsistentGroupProtocol, "the group has another protocol"));
         }
-        group.sync(&id, assignments)
+        group.sync(&id, assignments, call.broker.env.now())
     });
     drop(request);
-    call.release_room();
+    call.begin_to_wait();
     groups::vouch(&shard, async { live.wait(&shard, &id, waiting?).await }.await).await
 }
 
@@ -188,9 +183,6 @@ pub async fn leave(call: Call, request: LeaveGroupRequest) -> Result<Answer<Leav
     let leave_all = async {
         let (shard, now) = (groups::shard_of(&call.broker, name).await?, call.broker.env.now());
         groups::require_use(&shard, name, &call.caller)?;
-        if members.iter().any(|it| it.member_id.is_empty() && it.group_instance_id.is_some()) {
-            shard.require_new_connection(call.connection)?;
-        }
         shard.require_room(0)?;
         let owner = groups::owner(&shard, name).flatten();
         call.caller.log_change_unless_own(&owner, format_args!("LeaveGroup for {}", name.as_str()));
@@ -209,7 +201,6 @@ pub async fn leave(call: Call, request: LeaveGroupRequest) -> Result<Answer<Leav
         Ok(outcomes)
     };
     let (outcomes, response) = (leave_all.await, LeaveGroupResponse::default());
-    close_if_late(&outcomes)?;
     if !is_batched {
         let outcome = outcomes.and_then(|mut outcomes| outcomes.remove(0));
         return Ok(Answer(response.with_error_code(error_fields(&outcome).0), None));

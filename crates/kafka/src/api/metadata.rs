@@ -24,7 +24,7 @@ use crate::brokers::{Brokers, Node};
 use crate::failure::Outcome;
 use crate::request::Close;
 use crate::topics::Topic;
-use crate::tuning::LOOKUPS_AT_ONCE;
+use crate::tuning::{DEPARTED_LISTED_FOR, DEPARTED_LISTED_TO_ALL_FOR, LOOKUPS_AT_ONCE};
 
 /// What a topic or a partition takes in a response, before and after that is encoded.
 const ENTRY_BYTES: usize = 256;
@@ -41,7 +41,8 @@ pub async fn metadata(
     let asked = request.topics.filter(|topics| version > 0 || !topics.is_empty());
     let may_create = asked.is_some() && request.allow_auto_topic_creation;
     // An administrator's client asks for no topic or for all, and then calls every broker that is listed.
-    let lists_departed = asked.as_ref().is_some_and(|topics| !topics.is_empty());
+    let is_for_topics = asked.as_ref().is_some_and(|topics| !topics.is_empty());
+    let listed_for = if is_for_topics { DEPARTED_LISTED_FOR } else { DEPARTED_LISTED_TO_ALL_FOR };
     let names: BTreeSet<_> = match asked {
         Some(topics) => topics.into_iter().filter_map(|topic| topic.name).collect(),
         None => {
@@ -56,7 +57,7 @@ pub async fn metadata(
     let entries =
         topics.iter().map(|(_, it)| 1 + it.as_ref().map_or(0, |it| it.description.partitions() as usize));
     let (brokers, entries) = (brokers?, entries.sum::<usize>());
-    let nodes = Vec::from_iter(brokers.nodes.iter().chain(brokers.departed().filter(|_| lists_departed)));
+    let nodes = Vec::from_iter(brokers.nodes.iter().chain(brokers.departed(listed_for, broker.env.now())));
     let room = broker.memory.replies.take_unless_small((nodes.len() + entries) * ENTRY_BYTES).await;
     let list = |Node { id, host, port }| {
         MetadataResponseBroker::default().with_node_id(id).with_host(host).with_port(port)

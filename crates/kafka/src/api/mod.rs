@@ -35,8 +35,10 @@ use parking_lot::Mutex;
 
 use crate::access::Caller;
 use crate::broker::Broker;
+use crate::late::{self, HasEffect};
 use crate::memory::Room;
 use crate::request::{Close, Frame, Header, Reply, RequestRoom};
+use crate::transactions::Software;
 use crate::transactions::writer::Grants;
 use crate::tuning::{LEAST_GROUPS_REPLY_ROOM_BYTES, LONGEST_WAIT, UNCOUNTED_BYTES};
 
@@ -102,9 +104,9 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(broker: Arc<Broker>, caller: Caller, address: Option<IpAddr>) -> Self {
+    pub fn new(broker: Arc<Broker>, caller: Caller, address: Option<IpAddr>, software: Software) -> Self {
         let number = broker.connections.fetch_add(1, Relaxed);
-        Self { broker, caller, address, number, grants: Default::default() }
+        Self { broker, caller, address, number, grants: Grants::new(number, software) }
     }
 }
 
@@ -114,15 +116,14 @@ pub struct Call {
     pub broker: Arc<Broker>,
     pub caller: Caller,
     pub version: i16,
-    connection: u64,
     client_id: Arc<str>,
     address: Option<IpAddr>,
     room: Arc<Mutex<Option<RequestRoom>>>,
 }
 
 impl Call {
-    /// For a request that may wait for minutes, once nothing keeps its bytes.
-    fn release_room(&self) {
+    /// For a request that has taken effect, and may wait for minutes for its reply. Nothing must keep its bytes.
+    fn begin_to_wait(&self) {
         self.room.lock().take();
     }
 }
@@ -158,9 +159,15 @@ struct Answer<R>(R, Option<Room>);
 pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> Result<Pending, Close> {
     let header @ Header { key, version, .. } = frame.header()?;
     match key {
-        ApiKey::ApiVersions => Ok(std::future::ready(versions(header).map(Some)).boxed()),
+        ApiKey::ApiVersions => {
+            session.grants.software.note_api_versions(&frame);
+            Ok(std::future::ready(versions(header).map(Some)).boxed())
+        }
         _ if !is_served(header) => Err(format!("{key:?} is not served in version {version}").into()),
-        ApiKey::Produce => produce::take(session, frame, fills_window).await,
+        ApiKey::Produce => {
+            session.grants.software.note_produce(&frame);
+            produce::take(session, frame, fills_window).await
+        }
         ApiKey::Fetch => call(session, frame, fetch::fetch).await,
         ApiKey::ListOffsets => call(session, frame, list_offsets::list_offsets).await,
         ApiKey::Metadata => call(session, frame, metadata::metadata).await,
@@ -209,7 +216,7 @@ fn refuse(header: Header, response: impl Encodable) -> Result<Pending, Close> {
     Ok(std::future::ready(header.reply(&response, None).map(Some)).boxed())
 }
 
-async fn call<Request: Decodable + Send + 'static, Response: Encodable, Work>(
+async fn call<Request: Decodable + HasEffect + Send + 'static, Response: Encodable, Work>(
     session: &Session,
     frame: Frame,
     handle: impl FnOnce(Call, Request) -> Work + Send + 'static,
@@ -219,19 +226,15 @@ where
 {
     let (header, client_id) = (frame.header()?, frame.client_id().into());
     let (broker, caller, address) = (session.broker.clone(), session.caller.clone(), session.address);
-    let (request, request_room) = frame.decode(&broker.memory).await?;
+    let (request, request_room) = frame.decode::<Request>(&broker.memory).await?;
+    let effect = (request.effect(&caller, header.version), session.number);
     let request_room = Arc::new(Mutex::new(Some(request_room)));
-    let call = Call {
-        broker,
-        caller,
-        version: header.version,
-        connection: session.number,
-        client_id,
-        address,
-        room: request_room.clone(),
-    };
+    let call =
+        Call { broker, caller, version: header.version, client_id, address, room: request_room.clone() };
     Ok(Box::pin(async move {
-        let Answer(response, room) = handle(call, request).await?;
+        let (broker, is_waiting) = (call.broker.clone(), || request_room.lock().is_none());
+        let Answer(response, room) =
+            late::unless_overtaken(&broker, effect, is_waiting, handle(call, request)).await?;
         let reply = header.reply(&response, room)?;
         Ok(Some(request_room.lock().take().into_iter().fold(reply, Reply::within)))
     }))

@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use super::{Pending, Session, wait_of};
 use crate::access::Caller;
 use crate::broker::Broker;
-use crate::failure::{Failure, Outcome, error_fields};
+use crate::failure::{Failure, OLD_CONNECTION, Outcome, error_fields};
 use crate::partition::Submission;
 use crate::request::{Close, Frame, RequestRoom};
 use crate::topics::Topic;
@@ -41,18 +41,20 @@ enum Submitted {
 
 struct Terms {
     deadline: Instant,
+    /// A producer that wants no answer gives nothing up.
+    arrived_at: Option<Instant>,
     fills_window: bool,
     room: RequestRoom,
 }
 
 pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> Result<Pending, Close> {
     let (header, session) = (frame.header()?, session.clone());
-    let broker = &session.broker;
+    let (broker, arrived_at) = (&session.broker, session.broker.term.earliest_arrival());
     let (ProduceRequest { acks, timeout_ms, topic_data, transactional_id, .. }, room) =
         frame.decode(&broker.memory).await?;
     // The timeout is for copies to be made. A client that gives little still expects its batch to be tried.
-    let terms =
-        Terms { deadline: broker.env.now() + wait_of(timeout_ms).max(CALL_DEADLINE), fills_window, room };
+    let deadline = broker.env.now() + wait_of(timeout_ms).max(CALL_DEADLINE);
+    let terms = Terms { deadline, arrived_at: (acks != 0).then_some(arrived_at), fills_window, room };
     let (caller, may_add) = (&session.caller, header.version >= ADDS_PARTITIONS);
     // A caller that may not write is refused for each topic.
     let mut writes = transactional_id.and_then(|id| Writes::new(&id, caller, may_add, fills_window).ok());
@@ -91,8 +93,12 @@ pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> R
             }
             responses.push(TopicProduceResponse::default().with_name(name).with_partition_responses(answers));
         }
-        let has_failed = responses.iter().flat_map(|it| &it.partition_responses).any(|it| it.error_code != 0);
+        let codes = || responses.iter().flat_map(|it| &it.partition_responses).map(|it| it.error_code);
+        let has_failed = codes().any(|it| it != 0);
         match acks {
+            _ if codes().any(|it| it == OLD_CONNECTION.code()) => {
+                Err("a batch may have been overtaken".into())
+            }
             // That is the only way to tell the client to look for the leader again.
             0 if has_failed => Err("a batch that wanted no answer has failed".into()),
             0 => Ok(None),
@@ -125,8 +131,9 @@ async fn submit(
         return Ok((head, Submitted::InTransaction));
     }
     let scoped_id = scoped_id(broker, caller, &batch);
-    let (submission, answered) =
+    let (mut submission, answered) =
         Submission::new(batch, scoped_id, terms.deadline, terms.fills_window, terms.room.clone());
+    terms.arrived_at.into_iter().for_each(|at| submission.note_arrival(at));
     broker.partitions.get(&topic, partition).submit(submission);
     Ok((head, Submitted::Plain(answered)))
 }

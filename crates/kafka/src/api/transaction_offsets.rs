@@ -11,13 +11,13 @@ use kafka_protocol::messages::{TxnOffsetCommitRequest, TxnOffsetCommitResponse};
 use super::group_offsets::{NewOffsets, look_up};
 use super::transactions::code_of;
 use super::{Answer, Call};
-use crate::coordinators::{Change, Shard};
+use crate::coordinators::Change;
 use crate::failure::{Failure, Outcome, error_fields};
-use crate::groups;
 use crate::groups::hooks::{self, SentOffsets};
+use crate::groups::{self, Group, Identity};
 use crate::request::Close;
 use crate::topics::Age;
-use crate::transactions::{Claim, Enlist, remote};
+use crate::transactions::{Claim, Enlist, Sender, remote};
 use crate::tuning::{CALL_DEADLINE, MAX_TRANSACTION_PARTITIONS, MEMORY_BYTES_PER_ROW};
 
 /// From this version on, the producer has not told its coordinator of the group.
@@ -43,7 +43,7 @@ pub async fn commit(
     }
     let late = || Err(Failure::new(Code::CoordinatorLoadInProgress, "the store has not answered in time"));
     let stored = call.broker.env.timeout(CALL_DEADLINE, Box::pin(store(&call, &request, &offsets))).await;
-    let code = code_of(&stored.unwrap_or_else(late), false)?;
+    let code = code_of(&stored.unwrap_or_else(late), false);
     let mut outcomes = outcomes.into_iter();
     let mut answer = |index| {
         let own = error_fields(&outcomes.next().expect("each partition has one")).0;
@@ -67,33 +67,30 @@ async fn store(call: &Call, request: &TxnOffsetCommitRequest, offsets: &NewOffse
         partitions: Vec::new(),
         shard: Some((place.number.index(), place.segment)),
     };
-    let enlisted = remote::enlist(broker, &request.transactional_id, enlist).await?;
+    groups::require_use(&shard, group, &call.caller)?;
+    let sender = groups::inspect(&shard, group, |it| {
+        let member = member_of(it, request).ok()?;
+        Some(Sender { age: broker.env.now() - it.synced_at(&member)?, member })
+    });
+    let (enlisted, _) = remote::enlist(broker, &request.transactional_id, enlist, sender).await?;
 
     let key = (group.to_owned(), request.transactional_id.to_string());
     let (own_turn, groups_turn) = (hooks::lock(&shard, &key).await, shard.lock(group).await);
     let counted = groups::require_access(&shard, group, &call.caller).await?;
-    let (member, generation) = (request.member_id.to_string(), request.generation_id_or_member_epoch);
-    if (!member.is_empty() || generation >= 0)
-        && let Err(failure) =
-            groups::require_member(&shard, group, &member, request.group_instance_id.as_deref(), generation)
-    {
-        drop(groups_turn);
-        return shard.confirm().await.and(Err(failure));
-    }
+    let member = match groups::inspect(&shard, group, |it| member_of(it, request)) {
+        Ok(member) => member,
+        Err(failure) => {
+            drop(groups_turn);
+            return shard.confirm().await.and(Err(failure));
+        }
+    };
     let mut row = SentOffsets {
         txn: enlisted.txn,
         instance: enlisted.instance,
-        connection: (broker.run, call.connection),
+        connection: (0, 0),
         member,
         pending: offsets.partitions(),
     };
-    // A late copy would move the offsets back. In the newer protocol, its epoch shows one from an earlier transaction.
-    if call.version < ADDS_GROUP
-        || shard.tables().sent_offsets.get(&key).is_some_and(|old| old.txn == row.txn)
-    {
-        shard.require_new_connection(call.connection)?;
-        require_latest(&shard, &key, row.connection)?;
-    }
     match shard.tables().sent_offsets.get(&key) {
         Some(old) if old.txn > row.txn => return Err(ending()),
         Some(old) if old.txn == row.txn => row.pending.extend(old.pending.iter().cloned()),
@@ -124,18 +121,21 @@ async fn store(call: &Call, request: &TxnOffsetCommitRequest, offsets: &NewOffse
         }
         // What the shadow has may be later offsets, from a producer that has given this request up.
         shard.confirm().await?;
-        require_latest(&shard, &key, row.connection)?;
     }
 }
 
-/// Fails if the producer has sent the group's offsets on a newer connection to this listener.
-fn require_latest(shard: &Shard, key: &(String, String), (run, connection): (u64, u64)) -> Outcome<()> {
-    match shard.tables().sent_offsets.get(key) {
-        Some(last) if last.connection.0 == run && last.connection.1 > connection => {
-            Err(Failure::old_connection())
-        }
-        _ => Ok(()),
+/// The member whose offsets they are, if any. kafkajs and Sarama name none.
+fn member_of(group: &Group, request: &TxnOffsetCommitRequest) -> Outcome<String> {
+    let (id, generation) = (request.member_id.as_str(), request.generation_id_or_member_epoch);
+    if !id.is_empty() || generation >= 0 {
+        let identity = Identity { id, instance: request.group_instance_id.as_deref() };
+        return group.require_generation(&identity, generation).map(|()| id.to_owned());
     }
+    let first = request.topics.iter().find_map(|it| Some((&it.name, it.partitions.first()?.partition_index)));
+    Ok(first
+        .and_then(|(topic, index)| group.owner_of(topic, index))
+        .map(|it| it.id.clone())
+        .unwrap_or_default())
 }
 
 fn ending() -> Failure {

@@ -16,24 +16,21 @@ use kafka_protocol::messages::{
 
 use super::group_offsets::look_up;
 use super::{Answer, Call};
-use crate::failure::{Failure, Outcome, close_if_late, error_fields};
+use crate::failure::{Failure, Outcome, error_fields};
 use crate::request::Close;
 use crate::topics::Age;
-use crate::transactions::{Claim, Enlist, Held, ProducerEpoch, Wanted};
+use crate::transactions::{Claim, Enlist, Held, ProducerEpoch, RAISES_EPOCH, Wanted};
 use crate::tuning::LONGEST_TRANSACTION_TIMEOUT;
 
 /// From these versions on, a producer can be told that it is fenced, and not only that its epoch is invalid.
 const INIT_SAYS_FENCED: i16 = 4;
 const SAYS_FENCED: i16 = 2;
-/// From this version of EndTxn on.
-const RAISES_EPOCH: i16 = 5;
 const NO_PRODUCER: ProducerEpoch = ProducerEpoch { id: -1, epoch: -1 };
 
-pub(super) fn code_of<T>(outcome: &Outcome<T>, says_fenced: bool) -> Result<i16, Close> {
-    close_if_late(outcome)?;
+pub(super) fn code_of<T>(outcome: &Outcome<T>, says_fenced: bool) -> i16 {
     match outcome.as_ref().map_err(|failure| failure.code) {
-        Err(Code::ProducerFenced) if !says_fenced => Ok(Code::InvalidProducerEpoch.code()),
-        _ => Ok(error_fields(outcome).0),
+        Err(Code::ProducerFenced) if !says_fenced => Code::InvalidProducerEpoch.code(),
+        _ => error_fields(outcome).0,
     }
 }
 
@@ -47,7 +44,7 @@ pub async fn init(
         Some(id) => init_transactional(&call, id, &request).await,
     };
     let response = InitProducerIdResponse::default()
-        .with_error_code(code_of(&outcome, call.version >= INIT_SAYS_FENCED)?);
+        .with_error_code(code_of(&outcome, call.version >= INIT_SAYS_FENCED));
     let ProducerEpoch { id, epoch } = outcome.unwrap_or(NO_PRODUCER);
     Ok(Answer(response.with_producer_id(ProducerId(id)).with_producer_epoch(epoch), None))
 }
@@ -65,8 +62,7 @@ async fn init_transactional(
     }
     let named = Some(ProducerEpoch { id: request.producer_id.0, epoch: request.producer_epoch });
     let named = named.filter(|it| it.id >= 0);
-    Held::with(&call.broker, id, |held| Box::pin(held.init(&call.caller, call.connection, named, timeout)))
-        .await
+    Held::with(&call.broker, id, |held| Box::pin(held.init(&call.caller, named, timeout))).await
 }
 
 /// It adds all of them or none.
@@ -91,7 +87,7 @@ pub async fn add_partitions(
         }
         Err(_) => Err(Failure::new(Code::OperationNotAttempted, "")),
     };
-    let (code, mut wanted) = (code_of(&added, call.version >= SAYS_FENCED)?, wanted.into_iter());
+    let (code, mut wanted) = (code_of(&added, call.version >= SAYS_FENCED), wanted.into_iter());
     let mut answer = |&index: &i32| {
         let code = wanted.next().expect("each has one").map_or_else(|failure| failure.code.code(), |_| code);
         AddPartitionsToTxnPartitionResult::default()
@@ -121,7 +117,7 @@ pub async fn add_offsets(
         let shard = Some((place.number.index(), place.segment));
         add(&call, &request.transactional_id, producer, Vec::new(), shard).await
     };
-    let code = code_of(&added.await, call.version >= SAYS_FENCED)?;
+    let code = code_of(&added.await, call.version >= SAYS_FENCED);
     Ok(Answer(AddOffsetsToTxnResponse::default().with_error_code(code), None))
 }
 
@@ -134,32 +130,23 @@ async fn add(
 ) -> Outcome<()> {
     let request =
         &Enlist { claim: Claim::new(&call.caller, producer, epoch)?, may_add: true, partitions, shard };
-    let added = Held::with(&call.broker, id, |held| {
-        Box::pin(async move {
-            held.admit_connection(&request.claim, call.connection)?;
-            held.enlist(request).await
-        })
-    });
-    added.await.map(drop)
+    Held::with(&call.broker, id, |held| Box::pin(held.enlist(request))).await.map(drop)
 }
 
 pub async fn end(call: Call, request: EndTxnRequest) -> Result<Answer<EndTxnResponse>, Close> {
     let raises_epoch = call.version >= RAISES_EPOCH;
     let outcome = async {
-        let claim = Claim::new(&call.caller, request.producer_id.0, request.producer_epoch)?;
+        let claim = &Claim::new(&call.caller, request.producer_id.0, request.producer_epoch)?;
         let ended = Held::with(&call.broker, &request.transactional_id, |held| {
             Box::pin(async move {
                 held.require_right_to_end(&call.caller, "EndTxn")?;
-                if !raises_epoch {
-                    held.admit_connection(&claim, call.connection)?;
-                }
-                held.end(&claim, request.committed, raises_epoch).await
+                held.end(claim, request.committed, raises_epoch).await
             })
         });
         ended.await
     };
     let outcome = outcome.await;
-    let response = EndTxnResponse::default().with_error_code(code_of(&outcome, call.version >= SAYS_FENCED)?);
+    let response = EndTxnResponse::default().with_error_code(code_of(&outcome, call.version >= SAYS_FENCED));
     let ProducerEpoch { id, epoch } = outcome.ok().filter(|_| raises_epoch).unwrap_or(NO_PRODUCER);
     Ok(Answer(response.with_producer_id(ProducerId(id)).with_producer_epoch(epoch), None))
 }

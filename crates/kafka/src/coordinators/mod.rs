@@ -10,7 +10,8 @@ mod shares;
 mod tables;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use anabranch_client::{Client, Stream};
@@ -30,7 +31,7 @@ use crate::broker::Broker;
 use crate::brokers::{Brokers, Node};
 use crate::cached::Cached;
 use crate::failure::{Failure, Outcome};
-use crate::tuning::{COORDINATOR_SEGMENTS, COORDINATOR_TOMBSTONES_KEPT_FOR, LOAD_PATIENCE};
+use crate::tuning::{COORDINATOR_SEGMENTS, COORDINATOR_TOMBSTONES_KEPT_FOR, LOAD_PATIENCE, REFRESH_PATIENCE};
 use crate::{groups, own_streams, transactions};
 
 /// What a coordinator does unasked. It begins once the shard is loaded, and ends with the tenure.
@@ -45,6 +46,8 @@ async fn duties(broker: Arc<Broker>, shard: Arc<Shard>) {
 pub struct Coordinators {
     broker: Weak<Broker>,
     log: Cached<Log>,
+    /// When the controller last answered.
+    was_log_missing: Arc<AtomicBool>,
     /// Each takes a cut of one shard.
     cuts: Vec<Cached<()>>,
     /// The latest tenure of each shard that this listener should coordinate. It may have ended.
@@ -76,7 +79,7 @@ impl Drop for Tenure {
     }
 }
 
-fn shard_for(name: &str) -> Partition {
+pub fn shard_for(name: &str) -> Partition {
     Partition::new(Checksum::of(name.as_bytes()).0 % SHARDS, SHARDS).expect("it is below the count")
 }
 
@@ -87,8 +90,12 @@ impl Coordinators {
             Cached::new(env, move |_| cut_shard(client.clone(), number).boxed())
         };
         let (cuts, client) = (Partition::all(SHARDS).map(cut).collect(), client.clone());
-        let log = Cached::new(env, move |last| Log::open(client.clone(), last.is_none()).boxed());
-        Self { broker, log, cuts, tenures: Mutex::default(), held_bytes: Arc::default() }
+        let was_log_missing = Arc::<AtomicBool>::default();
+        let is_missing = was_log_missing.clone();
+        let log = Cached::new(env, move |last| {
+            Log::open(client.clone(), last.is_none(), is_missing.clone()).boxed()
+        });
+        Self { broker, log, was_log_missing, cuts, tenures: Mutex::default(), held_bytes: Arc::default() }
     }
 
     /// The listener that should coordinate a group or a transactional id.
@@ -99,13 +106,34 @@ impl Coordinators {
 
     /// The loaded shard that has this name, if this listener coordinates it.
     pub async fn shard_of(&self, name: &str) -> Outcome<Arc<Shard>> {
-        let number = shard_for(name);
+        self.shard_numbered(shard_for(name).index()).await
+    }
+
+    pub async fn shard_numbered(&self, number: u32) -> Outcome<Arc<Shard>> {
+        let number = Partition::new(number, SHARDS)
+            .ok_or_else(|| Failure::new(Code::InvalidRequest, "no such shard"))?;
         let shard = match self.tenure(number, &self.view(false).await?) {
             Some(shard) => Some(shard),
             None => self.tenure(number, &self.view(true).await?),
         };
         let elsewhere = || Failure::new(Code::NotCoordinator, "another broker is the coordinator");
         self.loaded(shard.ok_or_else(elsewhere)?).await
+    }
+
+    /// Every shard, under the listener that should coordinate it. There are none until the log has been made.
+    pub async fn by_leader(&self) -> Outcome<BTreeMap<BrokerId, Vec<Partition>>> {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        let is_missing = match self.broker().env.timeout(REFRESH_PATIENCE, self.log.recent()).await {
+            Some(log) => matches!(log, Err(Error::UnknownStream(_))),
+            // It is not made without the controller.
+            None => self.was_log_missing.load(Relaxed),
+        };
+        if !is_missing {
+            let (log, brokers) = self.view(false).await?;
+            Partition::all(SHARDS)
+                .for_each(|it| all.entry(brokers.leader(&log.map, it)).or_default().push(it));
+        }
+        Ok(all)
     }
 
     /// All that this listener coordinates, loaded.
@@ -121,6 +149,11 @@ impl Coordinators {
     /// Those of which it has a tenure now.
     pub fn held(&self) -> Vec<Arc<Shard>> {
         self.tenures.lock().values().map(|it| it.shard.clone()).filter(|shard| !shard.has_ended()).collect()
+    }
+
+    /// Its tenure of this shard, if that has loaded and not ended.
+    pub fn serving(&self, number: Partition) -> Option<Arc<Shard>> {
+        self.tenures.lock().get(&number).map(|it| it.shard.clone()).filter(|shard| shard.is_serving())
     }
 
     /// For a transaction that commits [changes](Change::to_event) with its records.
@@ -223,8 +256,12 @@ async fn cut_shard(client: Client, number: Partition) -> Result<()> {
 }
 
 impl Log {
-    async fn open(client: Client, is_first: bool) -> Result<Self> {
-        let stream = client.stream(COORDINATORS_STREAM).await?;
+    async fn open(client: Client, is_first: bool, is_missing: Arc<AtomicBool>) -> Result<Self> {
+        let stream = client.stream(COORDINATORS_STREAM).await;
+        if let Ok(_) | Err(Error::UnknownStream(_)) = stream {
+            is_missing.store(stream.is_err(), Relaxed);
+        }
+        let stream = stream?;
         if is_first {
             own_streams::compact(&stream, Compaction { keep_tombstones: COORDINATOR_TOMBSTONES_KEPT_FOR })
                 .await?;

@@ -6,8 +6,8 @@
 use std::any::{Any, TypeId};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Deref;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use anabranch_model::{ClientName, Event, Result};
@@ -19,8 +19,10 @@ use tokio::sync::{Notify, OwnedMutexGuard, oneshot, watch};
 
 use super::tables::{Change, Tables};
 use crate::failure::{Failure, Outcome};
+use crate::late::{Subject, Subjects};
 use crate::tuning::{
-    COORDINATORS_MEMORY_SHARE, LEAST_SHARD_BYTES, MAX_SHARD_APPEND_BYTES, SHARD_MEMORY_SHARE,
+    COORDINATORS_MEMORY_SHARE, LEAST_SHARD_BYTES, MAX_SHARD_APPEND_BYTES, MEMORY_BYTES_PER_ROW,
+    SHARD_MEMORY_SHARE,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,8 +43,7 @@ pub struct Shard {
     pub(super) has_writes: Notify,
     locks: Mutex<BTreeMap<Locked, Weak<tokio::sync::Mutex<()>>>>,
     volatile: Mutex<BTreeMap<TypeId, Arc<dyn Any + Send + Sync>>>,
-    /// The number of the first connection that is newer than the tenure.
-    first_connection: AtomicU64,
+    subjects: Mutex<Subjects>,
     memory_bytes: usize,
     /// By its tables, its queue and its volatile state.
     held: Arc<Held>,
@@ -143,7 +144,7 @@ impl Shard {
             has_writes,
             locks,
             volatile,
-            first_connection: AtomicU64::new(0),
+            subjects: Subjects::new(u64::MAX, 0).into(),
             memory_bytes,
             held,
         }
@@ -252,19 +253,21 @@ impl Shard {
         *self.phase.borrow() == Phase::Replaced
     }
 
-    /// A request can lie in a frozen listener's socket while its client goes on at another coordinator. It must not then
-    /// undo what that has stored. So one that does not name what it replaces, as by a member's id or a producer's epoch,
-    /// is taken only on a connection that is newer than the tenure.
-    pub fn require_new_connection(&self, connection: u64) -> Outcome<()> {
-        let is_new = connection >= self.first_connection.load(Relaxed);
-        is_new.then_some(()).ok_or_else(Failure::old_connection)
+    /// Whether a request on this connection may change the subject. See [`late`](crate::late).
+    pub fn admit(&self, subject: &Subject, connection: u64) -> bool {
+        self.subjects.lock().admit(subject, connection)
     }
 
-    /// In a shard without rows there is nothing to undo, which spares a new cluster's clients a reconnection.
+    pub(super) fn is_serving(&self) -> bool {
+        *self.phase.borrow() == Phase::Serving
+    }
+
+    /// The client of an earlier connection may have gone on at another coordinator. But in a shard without rows there is
+    /// nothing to undo, which spares a new cluster's clients a reconnection.
     pub(super) fn note_loaded(&self, next_connection: u64) {
-        if self.tables().bytes() > 0 {
-            self.first_connection.store(next_connection, Relaxed);
-        }
+        let oldest = if self.tables().bytes() > 0 { next_connection } else { 0 };
+        let most = (self.memory_bytes / SHARD_MEMORY_SHARE).max(LEAST_SHARD_BYTES) / MEMORY_BYTES_PER_ROW;
+        *self.subjects.lock() = Subjects::new(oldest, most);
         if !self.has_ended() {
             self.phase.send_replace(Phase::Serving);
         }

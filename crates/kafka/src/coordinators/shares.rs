@@ -34,7 +34,9 @@ impl Tables {
         }
         for row @ (id, _) in self.transactional_ids.iter().filter(|(_, row)| row.owner == *client) {
             let last_commit = self.last_commits.get(id).map_or(0, |_| MEMORY_BYTES_PER_ROW + id.len());
-            bytes += MEMORY_BYTES_PER_ROW + codec::encoded_bytes(&row) + last_commit;
+            let history =
+                self.histories.get(id).map_or(0, |it| MEMORY_BYTES_PER_ROW + codec::encoded_bytes(&(id, it)));
+            bytes += MEMORY_BYTES_PER_ROW + codec::encoded_bytes(&row) + last_commit + history;
         }
         bytes
     }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Deref;
 
+use anabranch_model::formats::Format;
 use anabranch_model::{ClusterId, Error, Event, NewEvent, Result, Timestamp, codec, formats};
 use anabranch_records::{LossNotice, Partition, ROW_HEADER};
 use bytes::BytesMut;
@@ -19,10 +20,16 @@ use crate::tuning::MEMORY_BYTES_PER_ROW;
 pub(super) const LINK_HEADER: &str = "link";
 /// The table of the event by which a listener takes over. It has no rows.
 const CLAIM: u8 = 0;
+/// The first table that release 0.4.0 lacks. The others are unchanged, and are written in its version.
+const FIRST_NEW_TABLE: u8 = 13;
 
 pub trait Row: Serialize + DeserializeOwned {
     type Key: Ord + Serialize + DeserializeOwned;
     const TABLE: u8;
+    const FORMAT: Format = match Self::TABLE {
+        FIRST_NEW_TABLE.. => formats::COORDINATORS_LOG,
+        _ => Format { version: 1, ..formats::COORDINATORS_LOG },
+    };
 }
 
 /// Each line has a table's stored number, its name, its key and its row.
@@ -71,6 +78,7 @@ tables! {
     10 transactional_ids: String => crate::transactions::StoredId,
     11 last_commits: String => crate::transactions::LastCommit,
     12 sent_offsets: (String, String) => crate::groups::hooks::SentOffsets,
+    13 histories: String => crate::transactions::History,
 }
 
 pub struct Table<R: Row> {
@@ -95,7 +103,7 @@ impl<R: Row> Deref for Table<R> {
 impl<R: Row> Table<R> {
     fn apply(&mut self, encoded_key: &[u8], row: Option<&[u8]>) -> Result<()> {
         let key = codec::decode(encoded_key)?;
-        let row = row.map(|row| codec::decode_versioned(formats::COORDINATORS_LOG, row)).transpose()?;
+        let row = row.map(|row| codec::decode_versioned(R::FORMAT, row)).transpose()?;
         let bytes = |row: &R| MEMORY_BYTES_PER_ROW + encoded_key.len() + codec::encoded_bytes(row);
         self.bytes += row.as_ref().map_or(0, bytes);
         let replaced = match row {
@@ -130,7 +138,7 @@ pub struct Change {
 
 impl Change {
     pub fn put<R: Row>(key: &R::Key, row: &R) -> Self {
-        let row = codec::encode_versioned(formats::COORDINATORS_LOG.version, row);
+        let row = codec::encode_versioned(R::FORMAT.version, row);
         Self { row: Some(row), ..Self::delete::<R>(key) }
     }
 

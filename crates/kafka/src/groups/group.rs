@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 
 use super::member::{Answer, Identity, Member, Waiting};
 use super::rows::{Phase, Silences, StoredGroup, StoredMember};
+use super::subscription::assigned_partitions;
 use crate::failure::{Failure, Outcome};
 use crate::tuning::{MAX_GROUP_BYTES, MAX_MEMBERS, MEMORY_BYTES_PER_ROW};
 
@@ -75,6 +76,8 @@ pub struct Group {
     deadline: Instant,
     replies: Vec<Reply>,
     replies_bytes: usize,
+    /// Those that give assignments. Only the round of a stable group waits for transactions, so a rebalance refuses them.
+    assignments: Vec<Reply>,
     must_be_stored: bool,
 }
 
@@ -88,12 +91,20 @@ impl Group {
     ) -> Self {
         let load = |row: StoredMember| {
             let earlier_silence = Some(silences.0.get(&row.id).copied().unwrap_or_default());
-            (row.id.clone(), Member { earlier_silence, ..Member::new(row, now) })
+            (row.id.clone(), Member { earlier_silence, synced_at: Some(now), ..Member::new(row, now) })
         };
         let members = members.map(load).collect();
         let (named, replies) = Default::default();
-        let mut group =
-            Self { row, members, named, deadline: now, replies, replies_bytes: 0, must_be_stored: false };
+        let mut group = Self {
+            row,
+            members,
+            named,
+            deadline: now,
+            replies,
+            replies_bytes: 0,
+            assignments: Vec::new(),
+            must_be_stored: false,
+        };
         group.deadline = now + group.rebalance_timeout();
         if group.row.phase == Phase::Syncing {
             group.rebalance(now);
@@ -196,7 +207,12 @@ impl Group {
     }
 
     /// For a member of this generation. Only the leader's assignments count.
-    pub fn sync(&mut self, id: &str, assignments: Vec<(String, Bytes)>) -> Outcome<Waiting<Assigned>> {
+    pub fn sync(
+        &mut self,
+        id: &str,
+        assignments: Vec<(String, Bytes)>,
+        now: Instant,
+    ) -> Outcome<Waiting<Assigned>> {
         self.require_few_replies()?;
         if self.row.phase == Phase::Joining {
             return Err(rebalancing());
@@ -205,6 +221,7 @@ impl Group {
         self.members.entry(id.to_owned()).and_modify(|member| {
             member.refuse(&rebalancing());
             member.sync = Some(answer);
+            member.synced_at.get_or_insert(now);
         });
         if self.row.phase == Phase::Syncing && self.row.leader.as_deref() == Some(id) {
             let mut assignments = BTreeMap::from_iter(assignments);
@@ -221,6 +238,7 @@ impl Group {
                     answer,
                     Assigned { protocol_type, protocol: protocol.unwrap_or_default(), assignment },
                 );
+                self.assignments.extend(self.replies.pop());
             }
         }
         Ok(waiting)
@@ -266,6 +284,16 @@ impl Group {
         (generation == self.row.generation).then_some(()).ok_or_else(outdated)
     }
 
+    pub fn synced_at(&self, id: &str) -> Option<Instant> {
+        self.members.get(id)?.synced_at
+    }
+
+    /// The member that was last assigned this partition.
+    pub fn owner_of(&self, topic: &str, index: i32) -> Option<&StoredMember> {
+        let has_it = |(name, all): &(Bytes, Vec<i32>)| name == topic && all.contains(&index);
+        self.members().find(|it| assigned_partitions(it.assignment.clone()).iter().flatten().any(has_it))
+    }
+
     /// A member sends no heartbeats while a request of its own is waiting, so those are counted.
     pub fn note_heard(&mut self, id: &str, requests: isize, now: Instant) {
         if let Some(member) = self.members.get_mut(id) {
@@ -307,6 +335,7 @@ impl Group {
             if members.is_empty() {
                 (group.phase, group.protocol, group.leader) = (Phase::Empty, None, None);
             }
+            self.replies.append(&mut self.assignments);
             Round { group, members, replies: std::mem::take(&mut self.replies) }
         })
     }
@@ -384,6 +413,7 @@ impl Group {
         for answer in self.members.values_mut().filter_map(|member| member.sync.take()) {
             answer.send(Err(rebalancing())).ok();
         }
+        self.assignments.drain(..).for_each(|reply| reply(Err(rebalancing())));
         self.end_joining(now);
     }
 

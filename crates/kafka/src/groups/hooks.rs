@@ -8,11 +8,12 @@
 //! | the transaction's consumer | the transaction |
 //! | --- | --- |
 //! | is still a member | is waited for, if it has sent offsets of a partition that another member now gets |
-//! | is gone | is doomed, with offsets or without, since a punctuation changes state and sends none |
+//! | is gone | is doomed, even without offsets, since a punctuation changes state and sends none |
 //!
 //! No other is waited for, since a client may end its transaction only once its own rebalance is over.
-//! A member is tied to its producer by the offsets that it has sent. A thread of Streams may punctuate before it has sent
-//! any, so its transactional id is also worked out from what it joined with.
+//! A member is tied to its producer by the offsets that it has sent. Offsets that name no member count as those of the one that
+//! has their partition. A thread of Streams may punctuate before it has sent any, so its transactional id is also worked out
+//! from what it joined with, and that is fenced.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -37,9 +38,9 @@ pub struct SentOffsets {
     pub txn: TxnId,
     /// The producer's, as its coordinator knows it.
     pub instance: u64,
-    /// It is empty if the producer named none. Otherwise the row stays for as long as the member does.
+    /// It is empty if they are no member's. Otherwise the row stays for as long as the member does.
     pub member: String,
-    /// The listener's run, and the number of the connection that the offsets came on.
+    /// It is not used, and is kept so that the row's layout stays the same.
     pub connection: (u64, u64),
     /// It is emptied once the transaction is known to be over.
     pub pending: BTreeSet<(String, i32)>,
@@ -66,7 +67,7 @@ pub async fn lock(shard: &Arc<Shard>, (group, id): &(String, String)) -> Turn {
 
 /// Comes before any assignment is stored or handed out, and before the members that are `gone` are forgotten.
 ///
-/// By then they fail [`require_member`](super::require_member), as do those of earlier generations, and the tables have
+/// By then they fail [`require_generation`](super::Group::require_generation), as do those of earlier generations, and the tables have
 /// all that was written under the group's lock. After a failure it is called again.
 pub async fn before_assignment(
     broker: &Arc<Broker>,
@@ -113,7 +114,8 @@ fn senders_of_moving_partitions(sent: &[Sent], members: &[StoredMember]) -> BTre
 async fn settle(broker: &Broker, shard: &Arc<Shard>, sent: &Sent, is_gone: bool) -> Outcome<()> {
     let ((_, id), row) = sent;
     if is_gone {
-        remote::doom(broker, id, Tie::SentOffsets(row.instance)).await?;
+        let tie = Tie::LastSentIn { instance: row.instance, txn: row.txn, member: row.member.clone() };
+        remote::doom(broker, id, tie).await?;
         return replace(shard, sent, None).await;
     }
     if !row.pending.is_empty() {

@@ -26,6 +26,8 @@ pub struct Member {
     pub earlier_silence: Option<Duration>,
     /// It is waiting for its first generation, and is not static. It owns nothing, so no later coordinator need wait for it.
     pub is_newcomer: bool,
+    /// When it first asked this coordinator for an assignment, or was loaded.
+    pub synced_at: Option<Instant>,
     /// How many of its requests are waiting, on connections that are open.
     pub requests: usize,
     pub join: Option<Answer<Joined>>,
@@ -39,6 +41,7 @@ impl Member {
             heard_at: now,
             earlier_silence: None,
             is_newcomer: false,
+            synced_at: None,
             requests: 0,
             join: None,
             sync: None,

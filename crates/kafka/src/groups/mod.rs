@@ -60,17 +60,6 @@ pub fn inspect<T>(shard: &Shard, name: &str, look: impl FnOnce(&mut Group) -> T)
     }
 }
 
-/// Fails unless the member is in the group, and the group is at this generation.
-pub fn require_member(
-    shard: &Shard,
-    name: &str,
-    id: &str,
-    instance: Option<&str>,
-    generation: i32,
-) -> Outcome<()> {
-    inspect(shard, name, |group| group.require_generation(&Identity { id, instance }, generation))
-}
-
 /// Fails unless the caller may change the group, if there is one. One without an owner would become the caller's.
 pub fn require_use(shard: &Shard, name: &str, caller: &Caller) -> Outcome<()> {
     caller.require_reader()?;

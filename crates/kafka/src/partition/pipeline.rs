@@ -27,6 +27,7 @@ use super::producer_pool::Share;
 use super::producers::{Producers, Verdict};
 use super::resuming::Resuming;
 use crate::failure::{Failure, Outcome};
+use crate::late::Overtaking;
 use crate::request::RequestRoom;
 use crate::tuning::{MAX_SENT_BATCHES, MAX_SENT_BYTES};
 
@@ -41,6 +42,8 @@ pub struct Submission {
     fills_window: bool,
     /// The first probe that begins after it has arrived.
     pub(super) probe: u64,
+    /// Only if a late copy could not be told from the batch itself.
+    arrived_at: Option<Instant>,
     answer: oneshot::Sender<Outcome<i64>>,
     _room: RequestRoom,
 }
@@ -55,7 +58,24 @@ impl Submission {
         room: RequestRoom,
     ) -> (Self, oneshot::Receiver<Outcome<i64>>) {
         let (answer, answered) = oneshot::channel();
-        (Self { batch, scoped_id, deadline, fills_window, probe: 0, answer, _room: room }, answered)
+        (
+            Self {
+                batch,
+                scoped_id,
+                deadline,
+                fills_window,
+                probe: 0,
+                arrived_at: None,
+                answer,
+                _room: room,
+            },
+            answered,
+        )
+    }
+
+    /// For one whose producer may give it up, and go on at another leader.
+    pub fn note_arrival(&mut self, at: Instant) {
+        self.arrived_at = self.batch.producer().is_none().then_some(at);
     }
 
     pub(super) fn finish(self, outcome: Outcome<i64>) {
@@ -93,12 +113,24 @@ pub struct Pipeline {
     sent_bytes: usize,
     /// How many of the last of those are yet to go out.
     due: usize,
+    overtaking: Overtaking,
 }
 
 impl Pipeline {
     pub fn new(partition: Partition, share: Share) -> Self {
-        let (producers, resuming, waiting, sent) = Default::default();
-        Self { partition, producers, resuming, share, link: 0, waiting, sent, sent_bytes: 0, due: 0 }
+        let (producers, resuming, waiting, sent, overtaking) = Default::default();
+        Self {
+            partition,
+            producers,
+            resuming,
+            share,
+            link: 0,
+            waiting,
+            sent,
+            sent_bytes: 0,
+            due: 0,
+            overtaking,
+        }
     }
 
     /// `true_end` is `None` until the partition has once been counted to its end.
@@ -123,6 +155,8 @@ impl Pipeline {
             self.sent_bytes -= sent.append.event.encoded().len();
             self.due = self.due.min(self.sent.len());
             sent.submissions.into_iter().for_each(|submission| submission.finish(Ok(batch.first_offset())));
+        } else {
+            self.overtaking.note_other_leader(env.now());
         }
         self.set_link(link, env);
     }
@@ -155,6 +189,10 @@ impl Pipeline {
             && self.sent_bytes < MAX_SENT_BYTES
             && let Some(submission) = self.waiting.pop_front()
         {
+            if self.overtaking.may_have_overtaken(submission.arrived_at) {
+                submission.finish(Err(Failure::old_connection()));
+                continue;
+            }
             let (producer, scoped_id) = (submission.batch.producer(), submission.scoped_id);
             let mut own = self.sent.iter_mut().filter(|it| it.is_from(producer, scoped_id));
             let mut last_sent = None;

@@ -6,16 +6,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_client::{Chain, ChainedTransaction, Closed};
-use anabranch_model::{Error, Resource, Right, Segment, Timestamp, TxnId};
+use anabranch_model::{Error, Level, Resource, Right, Segment, Timestamp, TxnId};
 use futures::future::BoxFuture;
 use kafka_protocol::ResponseError as Code;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::history::History;
+use super::link::Link;
 use super::rows::*;
+use super::ties::{Sender, Standings, Tie};
 use crate::access::{Actor, Caller};
 use crate::broker::Broker;
 use crate::coordinators::{Change, Shard, Turn};
@@ -38,15 +40,6 @@ impl Claim {
         caller.require_writer()?;
         Ok(Self { producer: ProducerEpoch { id, epoch }, actor: caller.actor() })
     }
-}
-
-/// How a group's lost member is tied to a transactional id.
-#[derive(Serialize, Deserialize)]
-pub enum Tie {
-    /// This instance of the producer has sent the member's offsets.
-    SentOffsets(u64),
-    /// The member has only named it, as anyone could. That counts for whichever instance has the id, if the member may use it.
-    NamedBy(Actor),
 }
 
 /// Asks where to write. Each part comes with the segment that it gets if it is new to the transaction.
@@ -84,10 +77,6 @@ enum Epoch {
     IsFenced,
 }
 
-/// The newest connection on which each id has begun or widened a transaction, in this tenure.
-#[derive(Default)]
-pub(super) struct Connections(pub Mutex<BTreeMap<String, u64>>);
-
 /// A transactional id, locked. Its last transaction is open or over.
 pub struct Held<'a> {
     broker: &'a Broker,
@@ -95,6 +84,8 @@ pub struct Held<'a> {
     turn: Turn,
     id: String,
     row: Option<StoredId>,
+    /// It is saved with the row.
+    history: History,
     is_confirmed: bool,
 }
 
@@ -125,7 +116,8 @@ impl<'a> Held<'a> {
     pub(super) async fn take(broker: &'a Broker, shard: Arc<Shard>, id: &str) -> Outcome<Self> {
         let turn = shard.lock(id).await;
         let row = shard.tables().transactional_ids.get(id).cloned();
-        let mut held = Self { broker, shard, turn, id: id.to_owned(), row, is_confirmed: false };
+        let history = shard.tables().histories.get(id).cloned().unwrap_or_default();
+        let mut held = Self { broker, shard, turn, id: id.to_owned(), row, history, is_confirmed: false };
         if let Some(row) = held.row.clone().filter(StoredId::is_ending) {
             broker.env.count("kafka_transaction_resumed");
             held.settle(row, None).await?;
@@ -142,7 +134,6 @@ impl<'a> Held<'a> {
     pub async fn init(
         &mut self,
         caller: &Caller,
-        connection: u64,
         named: Option<ProducerEpoch>,
         timeout: Duration,
     ) -> Outcome<ProducerEpoch> {
@@ -151,8 +142,7 @@ impl<'a> Held<'a> {
         match named {
             Some(named) if row.is_just_behind(named) => return Ok(row.producer),
             Some(named) if named != row.producer => return Err(fenced()),
-            Some(_) => {}
-            None => self.shard.require_new_connection(connection)?,
+            _ => {}
         }
         let mut row = row.clone();
         (row.owner, row.timeout) = (row.owner.or(caller.name()), timeout);
@@ -187,22 +177,13 @@ impl<'a> Held<'a> {
         Ok(producer)
     }
 
-    /// A producer whose epoch stays has nothing in its requests to tell one transaction from the next. But it sends a request
-    /// again only on a new connection. So one on a connection that is older than the transaction may be a late copy.
-    pub fn admit_connection(&self, claim: &Claim, connection: u64) -> Outcome<()> {
-        if !self.row_for(claim).is_ok_and(|row| row.producer == claim.producer) {
-            return Ok(());
+    /// As [`Held::enlist`]. It also gives how many of this epoch's transactions have been aborted.
+    pub async fn enlist_for(&mut self, request: &Enlist, sender: Option<Sender>) -> Outcome<(Enlisted, u32)> {
+        let enlisted = self.enlist(request).await?;
+        if let Some(sender) = sender {
+            self.judge_open(|standings, id, open, now| standings.note_sender(id, open, &sender, now)).await?;
         }
-        self.shard.require_new_connection(connection)?;
-        let connections = self.shard.volatile::<Connections>();
-        let mut connections = connections.0.lock();
-        let newest = connections.entry(self.id.clone()).or_insert(connection);
-        if connection < *newest {
-            self.broker.env.count("kafka_old_connection_closed");
-            return Err(Failure::old_connection());
-        }
-        *newest = connection;
-        Ok(())
+        Ok((enlisted, self.history.aborts_of(request.claim.producer)))
     }
 
     pub async fn enlist(&mut self, request: &Enlist) -> Outcome<Enlisted> {
@@ -238,7 +219,9 @@ impl<'a> Held<'a> {
                 format!("a producer writes to at most {MAX_TRANSACTION_PARTITIONS} partitions in one epoch");
             return Err(Failure::new(Code::PolicyViolation, why));
         }
-        row.last = Some(txn);
+        if let Some(last) = row.last.replace(txn) {
+            self.history.note_replaced(&last, row.producer);
+        }
         let enlisted = Self::find(&row, request).expect("all have been added");
         self.save(row).await.map(|()| enlisted)
     }
@@ -276,6 +259,12 @@ impl<'a> Held<'a> {
     pub async fn end(&mut self, claim: &Claim, commits: bool, raises_epoch: bool) -> Outcome<ProducerEpoch> {
         loop {
             let mut row = self.row_for(claim)?.clone();
+            match self.history.has_committed(claim.producer) {
+                // The id has gone on since, so the epoch that it is given is of no use.
+                Some(true) if commits => return Ok(claim.producer),
+                None if commits => return Err(unknown_producer()),
+                _ => {}
+            }
             match row.judge_end(claim.producer, commits, raises_epoch)? {
                 Ending::Done(producer) => return Ok(producer),
                 Ending::NextEpoch => {
@@ -292,17 +281,39 @@ impl<'a> Held<'a> {
         }
     }
 
-    /// Once it returns, the member's producer commits nothing more that it has begun, and all that it has committed can be read.
+    /// Once it returns, the lost member's producer commits nothing more for it, and all that it has committed can be read.
     pub async fn doom(&mut self, tie: &Tie) -> Outcome<()> {
         let is_tied = |row: &StoredId| match tie {
-            Tie::SentOffsets(instance) => *instance == row.instance,
+            Tie::SentOffsets(instance) | Tie::LastSentIn { instance, .. } => *instance == row.instance,
             Tie::NamedBy(actor) => actor.may_use(&row.owner),
         };
         let Some(mut row) = self.row.clone().filter(is_tied) else { return Ok(()) };
-        let Some(txn) = row.last.as_mut().filter(|txn| txn.stage == Stage::Open) else { return Ok(()) };
-        txn.stage = Stage::Doomed;
-        self.broker.env.count("kafka_transaction_doomed");
-        self.save(row).await
+        // Its next transaction could be a punctuation too. A thread takes its id over afresh when it has lost its tasks.
+        if let Tie::NamedBy(_) = tie {
+            row.raise_epoch(self.spare_id());
+            row.previous = None;
+            return self.save_fenced(row).await;
+        }
+        self.judge_open(|standings, id, open, now| standings.note_lost(id, open, tie, now)).await
+    }
+
+    /// Dooms the open transaction, or lifts its doom.
+    async fn judge_open(
+        &mut self,
+        is_doomed: impl FnOnce(&Standings, &str, (TxnId, bool), Instant) -> bool,
+    ) -> Outcome<()> {
+        let Some((row, txn)) = self.row.as_ref().and_then(|row| Some((row, row.open()?))) else {
+            return Ok(());
+        };
+        let was_doomed = txn.stage == Stage::Doomed;
+        if is_doomed(&self.shard.volatile(), &self.id, (txn.id, was_doomed), self.broker.env.now())
+            == was_doomed
+        {
+            return Ok(());
+        }
+        self.broker.env.count(if was_doomed { "kafka_doom_lifted" } else { "kafka_transaction_doomed" });
+        let stage = if was_doomed { Stage::Open } else { Stage::Doomed };
+        self.save(StoredId { last: Some(StoredTxn { stage, ..txn.clone() }), ..row.clone() }).await
     }
 
     /// Aborts its transaction if that has timed out, or forgets it if it is still as it was at `idle_since`.
@@ -312,8 +323,10 @@ impl<'a> Held<'a> {
             self.broker.env.count("kafka_transaction_timed_out");
             self.fence().await?;
         } else if idle_since == Some(row.changed_at) {
-            self.shard.volatile::<Connections>().0.lock().remove(&self.id);
-            let rows = vec![Change::delete::<StoredId>(&self.id), Change::delete::<LastCommit>(&self.id)];
+            let mut rows = vec![Change::delete::<StoredId>(&self.id), Change::delete::<LastCommit>(&self.id)];
+            rows.extend(
+                self.shard.tables().histories.get(&self.id).map(|_| Change::delete::<History>(&self.id)),
+            );
             self.turn.write(rows).await?;
         }
         Ok(())
@@ -348,6 +361,10 @@ impl<'a> Held<'a> {
             (_, Epoch::IsFenced) => {}
             _ => row.raise_epoch(self.spare_id()),
         }
+        if !commits && row.producer == txn.producer {
+            self.history.note_abort(row.producer);
+        }
+        self.shard.volatile::<Standings>().note_ended(&self.id);
         txn.successor = closed.is_some().then_some(row.producer);
         txn.stage = if commits && closed.is_some() { Stage::Committing } else { Stage::Aborting };
         row.last = Some(txn);
@@ -422,7 +439,13 @@ impl<'a> Held<'a> {
 
     async fn save(&mut self, row: StoredId) -> Outcome<()> {
         let row = StoredId { changed_at: self.broker.stamp(), ..row };
-        self.turn.write(vec![Change::put(&self.id, &row)]).await?;
+        let mut changes = vec![Change::put(&self.id, &row)];
+        if self.broker.env.level().is_at_least(Level(4))
+            && *self.shard.tables().histories.get(&self.id).unwrap_or(&History::default()) != self.history
+        {
+            changes.push(Change::put(&self.id, &self.history));
+        }
+        self.turn.write(changes).await?;
         (self.row, self.is_confirmed) = (Some(row), true);
         Ok(())
     }
@@ -455,7 +478,7 @@ fn note_sequences(row: &mut StoredId, txn: &StoredTxn, closed: &Closed) {
         let sequences = row.sequences.entry(name.clone()).or_default();
         for (&index, &segment) in partitions {
             let next = sequences.entry(index).or_default();
-            *next = next.wrapping_add(link(closed, segment, index as u16) as i32) & i32::MAX;
+            *next = next.wrapping_add(Link(link(closed, segment, index as u16)).records() as i32) & i32::MAX;
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anabranch_model::formats::Format;
-use anabranch_model::{Timestamp, codec};
+use anabranch_model::{Level, Timestamp, TxnId, codec};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use kafka_protocol::ResponseError as Code;
@@ -12,20 +12,27 @@ use kafka_protocol::messages::BrokerId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::coordinator::{Enlist, Enlisted, Held, Tie};
+use super::coordinator::{Enlist, Enlisted, Held};
+use super::pending::{FindPending, own_pending};
 use super::rows::{PartitionId, ProducerEpoch};
+use super::ties::{Sender, Tie};
 use crate::broker::Broker;
 use crate::failure::{Failure, Outcome, error_fields};
 use crate::tuning::LISTENER_CALL_PATIENCE;
 
-/// A listener refuses a request in any other version, and its caller then tries again.
-pub const FORMAT: Format = Format { id: "listener-calls", name: "calls between Kafka listeners", version: 1 };
+/// A listener refuses a request in a later version, and its caller then tries again.
+pub const FORMAT: Format = Format { id: "listener-calls", name: "calls between Kafka listeners", version: 2 };
+/// That of release 0.4.0, which has only the first three requests. It is written until the upgrade is finalised.
+const FIRST_FORMAT: Format = Format { version: 1, ..FORMAT };
 
 #[derive(Serialize, Deserialize)]
 enum Request {
     Enlist(String, Enlist),
     Doom(String, Tie),
     FindWriters(BTreeSet<PartitionId>),
+    /// Its reply also has the producer's aborts.
+    EnlistFor(String, Enlist, Option<Sender>),
+    FindPending(FindPending),
 }
 
 /// A producer that has a partition in its open transaction.
@@ -37,12 +44,30 @@ pub struct OpenWriter {
 }
 
 /// See [`Held::enlist`].
-pub async fn enlist(broker: &Broker, id: &str, request: Enlist) -> Outcome<Enlisted> {
-    call_coordinator(broker, id, &Request::Enlist(id.to_owned(), request)).await
+pub async fn enlist(
+    broker: &Broker,
+    id: &str,
+    request: Enlist,
+    sender: Option<Sender>,
+) -> Outcome<(Enlisted, u32)> {
+    match broker.env.level().is_at_least(Level(4)) {
+        true => call_coordinator(broker, id, &Request::EnlistFor(id.to_owned(), request, sender)).await,
+        false => Ok((call_coordinator(broker, id, &Request::Enlist(id.to_owned(), request)).await?, 0)),
+    }
+}
+
+pub(super) async fn find_pending(broker: &Broker, at: BrokerId, request: FindPending) -> Outcome<Vec<TxnId>> {
+    call(broker, at, &Request::FindPending(request)).await
 }
 
 /// See [`Held::doom`].
 pub async fn doom(broker: &Broker, id: &str, tie: Tie) -> Outcome<()> {
+    let tie = match tie {
+        Tie::LastSentIn { instance, .. } if !broker.env.level().is_at_least(Level(4)) => {
+            Tie::SentOffsets(instance)
+        }
+        tie => tie,
+    };
     call_coordinator(broker, id, &Request::Doom(id.to_owned(), tie)).await
 }
 
@@ -70,8 +95,9 @@ async fn call_coordinator<Reply: DeserializeOwned>(
 }
 
 async fn call<Reply: DeserializeOwned>(broker: &Broker, to: BrokerId, request: &Request) -> Outcome<Reply> {
+    let format = if broker.env.level().is_at_least(Level(4)) { FORMAT } else { FIRST_FORMAT };
     let (brokers, request) =
-        (broker.brokers.recent().await?, Bytes::from(codec::encode_versioned(FORMAT.version, request)));
+        (broker.brokers.recent().await?, Bytes::from(codec::encode_versioned(format.version, request)));
     let silent =
         || Failure::new(Code::CoordinatorNotAvailable, "the transaction's coordinator does not answer");
     let reply = if to == brokers.own {
@@ -100,10 +126,15 @@ pub async fn serve(broker: Arc<Broker>) {
 }
 
 async fn answer(broker: &Broker, request: &[u8]) -> Bytes {
-    match codec::decode_versioned(FORMAT, request) {
+    match codec::decode_versioned(FIRST_FORMAT, request).or_else(|_| codec::decode_versioned(FORMAT, request))
+    {
         Ok(Request::Enlist(id, request)) => {
             encode(Held::with(broker, &id, |held| Box::pin(held.enlist(&request))).await)
         }
+        Ok(Request::EnlistFor(id, request, sender)) => {
+            encode(Held::with(broker, &id, |held| Box::pin(held.enlist_for(&request, sender))).await)
+        }
+        Ok(Request::FindPending(request)) => encode(own_pending(broker, &request).await),
         Ok(Request::Doom(id, tie)) => encode(Held::with(broker, &id, |held| Box::pin(held.doom(&tie))).await),
         Ok(Request::FindWriters(partitions)) => encode(own_writers(broker, &partitions).await),
         Err(error) => encode::<()>(Err(Failure::of_store(error))),

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! Open ──▶ Committing ──▶ Committed
-//!  │ ╲          ╲
+//!  ▲ ╲          ╲
 //!  ▼  ╲──▶ Aborting ──▶ Aborted
 //! Doomed ──╱
 //! ```

@@ -1,20 +1,23 @@
 //! Appends a transactional producer's batches to shadows.
 //!
-//! A partition has a chain in its shadow, whose link is the number of records that the transaction has there. The
+//! A partition has a chain in its shadow, whose [`Link`] has the number of records that the transaction has there. The
 //! coordinator knows the first one's sequence number. So the container stores a batch only if it is the next, and a
 //! listener need remember nothing: a *grant* only spares it a call to the coordinator.
 //!
 //! | the container says | the batch |
 //! | --- | --- |
-//! | a link at or past its end | is stored |
-//! | an earlier link | is sent once more, when all before it have been answered, and is then out of order |
+//! | a link that covers it | is stored |
+//! | a link that ends where it begins | is sent again behind that |
+//! | any other link | is sent once more, when all before it have been answered, and is then out of order |
 //! | that the shadow is closed | was sent by the grant of an earlier transaction, and is sent once more by a new one |
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anabranch_client::{Chain, Mark};
-use anabranch_model::{Segment, TxnId};
+use anabranch_model::{Event, Level, Segment, TxnId};
 use anabranch_records::{Batch, Partition, StoredBatch};
 use futures::future::{BoxFuture, join_all, try_join_all};
 use futures::{FutureExt, TryFutureExt};
@@ -22,6 +25,8 @@ use kafka_protocol::ResponseError as Code;
 use parking_lot::Mutex;
 
 use super::coordinator::{Claim, Enlist, Wanted};
+use super::link::Link;
+use super::receipts::Software;
 use super::remote;
 use super::rows::{PartitionId, ProducerEpoch};
 use crate::access::Caller;
@@ -29,7 +34,7 @@ use crate::broker::Broker;
 use crate::failure::{Failure, Outcome};
 use crate::partition::records_between;
 use crate::topics::Topic;
-use crate::tuning::MAX_GRANTS;
+use crate::tuning::{MAX_GRANTS, PRODUCER_WINDOW};
 
 pub struct TxnBatch {
     pub topic: Arc<Topic>,
@@ -45,11 +50,22 @@ struct Grant {
     /// Where the partition ended at some time before the commit. That is where the transaction's records begin, unless
     /// another producer comes between.
     least_offset: i64,
+    /// Of the latest batches that were sent by it, so that the next need not ask the container what to follow.
+    links: [Link; PRODUCER_WINDOW + 1],
 }
 
 /// Those of one connection, for the last producer and epoch that used it.
-#[derive(Default)]
-pub struct Grants(Mutex<(ProducerEpoch, BTreeMap<PartitionId, Grant>)>);
+pub struct Grants {
+    connection: u64,
+    pub software: Software,
+    kept: Mutex<(ProducerEpoch, BTreeMap<PartitionId, Grant>)>,
+}
+
+impl Grants {
+    pub fn new(connection: u64, software: Software) -> Self {
+        Self { connection, software, kept: Mutex::default() }
+    }
+}
 
 /// One request's batches, which are all of one producer.
 pub struct Writes {
@@ -66,10 +82,25 @@ pub struct Sent(Outcome<Flight>);
 
 struct Flight {
     txn: TxnId,
-    least_offset: i64,
-    /// The chain's, once it is stored.
-    link: u64,
+    told_offset: i64,
+    /// Its places among the transaction's records in the partition.
+    records: Range<u32>,
+    append: Append,
     answer: BoxFuture<'static, anabranch_model::Result<Mark>>,
+}
+
+struct Append {
+    chain: Chain,
+    segment: Segment,
+    link: Link,
+    is_urgent: bool,
+    event: [Event; 1],
+}
+
+impl Append {
+    fn send_behind(&self, previous: Link) -> BoxFuture<'static, anabranch_model::Result<Mark>> {
+        self.chain.extend(self.segment, (previous.0, self.link.0), self.is_urgent, &self.event).boxed()
+    }
 }
 
 enum Verdict {
@@ -105,12 +136,12 @@ impl Writes {
         self.send_some(broker, grants, Vec::from_iter(&self.batches)).await
     }
 
-    /// Call it once the connection's earlier requests have been answered. Gives each batch's first offset, or less.
+    /// Call it once the connection's earlier requests have been answered. Gives each batch's [receipt](super::receipts).
     pub async fn finish(&self, broker: &Broker, grants: &Grants, sent: Vec<Sent>) -> Vec<Outcome<i64>> {
         let (mut verdicts, mut again) = (join_all(sent.into_iter().map(Sent::judge)).await, Vec::new());
         for (verdict, batch) in verdicts.iter_mut().zip(&self.batches) {
             if let Verdict::Closed(txn) = verdict {
-                let known = &mut grants.0.lock().1;
+                let known = &mut grants.kept.lock().1;
                 known.extract_if(batch.key()..=batch.key(), |_, grant| grant.txn == *txn).for_each(drop);
             }
             again.extend((!matches!(verdict, Verdict::Done(_))).then_some((verdict, batch)));
@@ -129,15 +160,19 @@ impl Writes {
 
     async fn send_some(&self, broker: &Broker, grants: &Grants, batches: Vec<&TxnBatch>) -> Vec<Sent> {
         let known = {
-            let (producer, known) = &*grants.0.lock();
+            let (producer, known) = &*grants.kept.lock();
             let find =
                 |it: &&TxnBatch| known.get(&it.key()).copied().filter(|_| *producer == self.claim.producer);
             Vec::from_iter(batches.iter().map(find))
         };
         let missing = Vec::from_iter(batches.iter().zip(&known).filter(|it| it.1.is_none()).map(|it| *it.0));
-        let granted = if missing.is_empty() { Ok(Vec::new()) } else { self.enlist(broker, &missing).await };
+        let granted = if missing.is_empty() {
+            Ok(Vec::new())
+        } else {
+            self.enlist(broker, grants.connection, &missing).await
+        };
         if let Ok(granted @ [_, ..]) = granted.as_deref() {
-            let (producer, kept) = &mut *grants.0.lock();
+            let (producer, kept) = &mut *grants.kept.lock();
             if std::mem::replace(producer, self.claim.producer) != *producer || kept.len() >= MAX_GRANTS {
                 kept.clear();
             }
@@ -147,12 +182,12 @@ impl Writes {
         let mut next =
             || granted.as_mut().map(|all| all.next().expect("each has one")).map_err(|it| it.clone());
         let send = |(batch, grant): (_, Option<Grant>)| {
-            Sent(grant.map_or_else(&mut next, Ok).and_then(|grant| self.append(batch, grant)))
+            Sent(grant.map_or_else(&mut next, Ok).and_then(|grant| self.append(broker, grants, batch, grant)))
         };
         batches.into_iter().zip(known).map(send).collect()
     }
 
-    async fn enlist(&self, broker: &Broker, batches: &[&TxnBatch]) -> Outcome<Vec<Grant>> {
+    async fn enlist(&self, broker: &Broker, connection: u64, batches: &[&TxnBatch]) -> Outcome<Vec<Grant>> {
         let partitions = batches.iter().map(|it| Wanted::of(&it.topic, it.partition)).collect();
         let request = Enlist { claim: self.claim.clone(), may_add: self.may_add, partitions, shard: None };
         let followed =
@@ -162,40 +197,64 @@ impl Writes {
         try_join_all(unknown.map(|it| it.true_end())).await?;
         let ends = followed.iter().map(|it| it.true_end().map_ok(|_| it.next_offset()));
         let ends = async { Ok(try_join_all(ends).await?) };
-        let enlisted = remote::enlist(broker, &self.id, request).map(|it| it.map_err(for_producer));
-        let (enlisted, ends) = futures::try_join!(enlisted, ends)?;
+        let enlisted = remote::enlist(broker, &self.id, request, None).map(|it| it.map_err(for_producer));
+        let ((enlisted, aborts), ends) = futures::try_join!(enlisted, ends)?;
+        let (ProducerEpoch { id, epoch }, next) = (self.claim.producer, broker.connections.load(Relaxed));
+        if connection < broker.aborts.oldest_connection((id, epoch), aborts, next) {
+            return Err(Failure::old_connection());
+        }
         let grant = |((segment, first_sequence), least_offset)| Grant {
             txn: enlisted.txn,
             segment,
             first_sequence,
             least_offset,
+            links: Default::default(),
         };
         Ok(enlisted.partitions.iter().copied().zip(ends).map(grant).collect())
     }
 
-    fn append(&self, TxnBatch { topic, partition, batch }: &TxnBatch, grant: Grant) -> Outcome<Flight> {
+    fn append(&self, broker: &Broker, grants: &Grants, own: &TxnBatch, grant: Grant) -> Outcome<Flight> {
+        let TxnBatch { topic, partition, batch } = own;
         let first = batch.producer().expect("a transactional batch has one").first;
         // One from before the transaction may have been aborted, so it is not called a duplicate.
-        let before = u64::from(records_between(grant.first_sequence, first).ok_or_else(out_of_order)?);
-        let (batch, link) =
-            (batch.at_offset(grant.least_offset + before as i64), before + batch.offsets() as u64);
-        let least_offset = batch.first_offset();
+        let before = records_between(grant.first_sequence, first).ok_or_else(out_of_order)?;
+        let (batch, records) = (
+            batch.at_offset(grant.least_offset + i64::from(before)),
+            before..before + batch.offsets() as u32,
+        );
+        let told_offset = grants.software.first_offset(batch.first_offset(), records.len() as i64);
+        let link = Link::after(&records, broker.env.level().is_at_least(Level(4)));
+        let previous =
+            grant.links.into_iter().find(|it| it.records() == before).unwrap_or(Link(before.into()));
+        if let Some(Grant { links, .. }) =
+            grants.kept.lock().1.get_mut(&own.key()).filter(|it| !it.links.contains(&link))
+        {
+            links.rotate_right(1);
+            links[0] = link;
+        }
         let event = StoredBatch::unlinked(*partition, batch).to_event()?;
         let chain = Chain::new(&topic.stream, partition.index() as u16).in_transaction(grant.txn);
-        let answer = chain.extend(grant.segment, (before, link), self.is_urgent, &[event]).boxed();
-        Ok(Flight { txn: grant.txn, least_offset, link, answer })
+        let append =
+            Append { chain, segment: grant.segment, link, is_urgent: self.is_urgent, event: [event] };
+        Ok(Flight { txn: grant.txn, told_offset, records, answer: append.send_behind(previous), append })
     }
 }
 
 impl Sent {
     async fn judge(self) -> Verdict {
-        let Flight { txn, least_offset, link, answer } = match self.0 {
+        let Flight { txn, told_offset, records, append, answer } = match self.0 {
             Ok(sent) => sent,
             Err(failure) => return Verdict::Done(Err(failure)),
         };
-        match answer.await {
+        let answer = match answer.await {
+            Ok(mark) if !mark.sealed && Link(mark.sequence.0).records() == records.start => {
+                append.send_behind(Link(mark.sequence.0)).await
+            }
+            answer => answer,
+        };
+        match answer {
             Ok(mark) if mark.sealed => Verdict::Closed(txn),
-            Ok(mark) if mark.sequence.0 >= link => Verdict::Done(Ok(least_offset)),
+            Ok(mark) if Link(mark.sequence.0).covers(&records) => Verdict::Done(Ok(told_offset)),
             Ok(_) => Verdict::OutOfOrder,
             Err(error) => Verdict::Done(Err(error.into())),
         }

@@ -59,9 +59,12 @@ impl Protocol {
 
 impl Transactor {
     pub fn new(cluster: &Cluster, id: &str, protocol: Protocol) -> Self {
+        let mut coordinator = Member::new(cluster, id);
+        // So it is told the least that its offsets can be.
+        coordinator.client_id = Some("sim-StreamThread-1-producer".into());
         Self {
             cluster: cluster.clone(),
-            coordinator: Member::new(cluster, id),
+            coordinator,
             id: TransactionalId(id.to_owned().into()),
             protocol,
             producer: (ProducerId(-1), -1),
@@ -96,6 +99,11 @@ impl Transactor {
         let records =
             values.iter().map(|value| (1000, self.key.clone(), Some(value.as_ref().to_owned().into())));
         encode_batch(Some((self.producer.0.0, self.producer.1, first)), true, records)
+    }
+
+    /// Its next batch reuses the sequence numbers of so many records.
+    pub fn take_back(&mut self, topic: &str, partition: i32, records: i32) {
+        self.sequences.entry((topic.to_owned(), partition)).and_modify(|next| *next -= records);
     }
 
     pub fn produce_request(&self, topic: &str, partition: i32, batch: Bytes) -> ProduceRequest {

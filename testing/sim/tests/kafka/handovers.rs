@@ -3,9 +3,10 @@
 //! The members behave as Kafka Streams does: a new owner restores its state up to the changelog's end, and only then asks
 //! where its input goes on. Here the state is the number of inputs that have been handled.
 
-use anabranch_sim::kafka::{Connection, Member, Protocol, Transactor};
+use anabranch_sim::kafka::{Connection, Member, Protocol, Transactor, is_fenced};
 use anabranch_world::World;
 use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::SyncGroupRequest;
 use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
 
 use super::site::{Site, TOPIC};
@@ -252,4 +253,122 @@ fn a_commit_that_lay_in_a_frozen_coordinators_socket_undoes_no_later_one() {
             assert_eq!(member.committed(TOPIC, INPUT).await, Ok(1000));
         });
     }
+}
+
+#[test]
+fn a_changelogs_end_waits_for_a_transaction_that_has_sent_its_offsets_and_for_no_earlier_one() {
+    in_both_protocols(async |site, protocol| {
+        site.topic.set_compaction(Some(Default::default())).await.unwrap();
+        let (mut member, mut producer) = first_owner(site, protocol, None).await;
+        let listener = &site.cluster.seeds[0];
+        for (commits, end) in [(true, 2), (false, 2)] {
+            producer.send(TOPIC, CHANGELOG, &["2"]).await.unwrap();
+            assert_eq!(site.offset_at(listener, CHANGELOG, -1).await, if commits { 1 } else { 2 });
+            producer.send_offsets(&mut member, TOPIC, &[(INPUT, 2)]).await.unwrap();
+            assert_eq!(site.offset_at(listener, 2, -1).await, 0);
+            let end_slowly = async {
+                site.rig.world.sleep(3 * SECOND).await;
+                producer.end(commits).await.unwrap();
+            };
+            assert_eq!(tokio::join!(site.offset_at(listener, CHANGELOG, -1), end_slowly).0, end);
+        }
+    });
+}
+
+#[test]
+fn a_lost_thread_of_streams_cannot_commit_a_transaction_that_it_begins_later() {
+    in_both_protocols(async |site, protocol| {
+        let (mut thread, id) = thread_of_streams(site, "app");
+        thread.rebalance(1).await.unwrap();
+        let mut producer = started(site, &id, protocol).await;
+
+        let mut successor = Member::new(&site.cluster, "app");
+        successor.protocol = "stream".into();
+        assert_eq!(successor.rebalance(1).await, Ok(vec![0]));
+        assert!(producer.send(TOPIC, CHANGELOG, &["100"]).await.is_err_and(is_fenced));
+        assert_eq!(producer.init().await, Err(ProducerFenced));
+        started(site, &id, protocol).await.send(TOPIC, CHANGELOG, &["1"]).await.unwrap();
+    });
+}
+
+#[test]
+fn an_assignment_waits_for_the_last_owners_transaction_although_the_next_rebalance_has_begun() {
+    World::run(1, async |world| {
+        let site = &Site::start(&world, 4).await;
+        let (mut member, mut producer) = first_owner(site, Protocol::New, None).await;
+        handle(&mut member, &mut producer, 2).await;
+        let mut newcomer = Member::new(&site.cluster, "app");
+        let rejoin = async {
+            member.keep_beating().await;
+            member.join().await
+        };
+        assert_eq!(tokio::join!(newcomer.join(), rejoin), (Ok(()), Ok(())));
+        let address = member.coordinator().await;
+        let [mut leader, mut follower, mut third] =
+            [site.connect(&address).await, site.connect(&address).await, site.connect(&address).await];
+        let assignments = vec![assignment(&newcomer, INPUT)];
+        leader.send(&member.sync_request(0).with_assignments(assignments), 5).await.unwrap();
+        world.sleep(SECOND).await;
+        follower.send(&newcomer.sync_request(0), 5).await.unwrap();
+        world.sleep(SECOND).await;
+        third.send(&member.join_request(), 9).await.unwrap();
+
+        follower.timeout = 45 * SECOND;
+        let synced = follower.receive::<SyncGroupRequest>(5).await;
+        assert!(!synced.is_ok_and(|it| it.error_code == 0) || producer.commit().await.is_err());
+    });
+}
+
+#[test]
+fn a_member_that_leaves_spares_the_transaction_of_another_that_shares_its_producer() {
+    in_both_protocols(async |site, protocol| {
+        let mut producer = started(site, "pool", protocol).await;
+        for leaves_first in [true, false] {
+            let [mut leaver, mut stayer] = ["a", "b"].map(|group| Member::new(&site.cluster, group));
+            for member in [&mut leaver, &mut stayer] {
+                member.rebalance(1).await.unwrap();
+            }
+            handle(&mut leaver, &mut producer, 1).await;
+            producer.commit().await.unwrap();
+
+            producer.send(TOPIC, CHANGELOG, &["2"]).await.unwrap();
+            if !leaves_first {
+                producer.send_offsets(&mut stayer, TOPIC, &[(INPUT, 2)]).await.unwrap();
+            }
+            leaver.leave().await.unwrap();
+            if leaves_first {
+                producer.send_offsets(&mut stayer, TOPIC, &[(INPUT, 2)]).await.unwrap();
+            }
+            assert_eq!(producer.commit().await, Ok(()));
+            stayer.leave().await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_member_that_was_dropped_and_has_joined_again_cannot_commit_what_it_had_open() {
+    in_both_protocols(async |site, protocol| {
+        let (mut member, mut producer) = first_owner(site, protocol, None).await;
+        producer.send(TOPIC, CHANGELOG, &["100"]).await.unwrap();
+        site.rig.world.sleep(15 * SECOND).await;
+        member.rebalance(1).await.unwrap();
+        producer.send_offsets(&mut member, TOPIC, &[(INPUT, 100)]).await.unwrap();
+        assert_eq!(producer.commit().await, Err(ProducerFenced));
+    });
+}
+
+/// kafkajs and Sarama send them so.
+#[test]
+fn offsets_that_name_no_member_are_lost_with_the_member_that_has_their_partition() {
+    in_both_protocols(async |site, protocol| {
+        let (mut member, mut producer) =
+            (Member::new(&site.cluster, "app"), started(site, "app-1", protocol).await);
+        member.join().await.unwrap();
+        let request = member.sync_request(0).with_assignments(vec![assignment(&member, INPUT)]);
+        assert_eq!(member.ask(&request, 5, |it| it.error_code).await.error_code, 0);
+        handle(&mut Member::new(&site.cluster, "app"), &mut producer, 1).await;
+
+        assert_eq!(Member::new(&site.cluster, "app").rebalance(1).await, Ok(vec![0]));
+        assert_eq!(producer.commit().await, Err(ProducerFenced));
+    });
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_sim::kafka::{Connection, Member, Protocol, topic_name};
+use anabranch_sim::kafka::{Connection, Member, Protocol, batch, topic_name};
 use anabranch_world::World;
 use kafka_protocol::messages::leave_group_request::MemberIdentity;
 use kafka_protocol::messages::offset_delete_request::{
@@ -11,7 +11,7 @@ use kafka_protocol::messages::offset_delete_request::{
 use kafka_protocol::messages::*;
 
 use super::site::{Site, TOPIC};
-use super::transactions::started;
+use super::transactions::{started, values};
 use crate::rig::SECOND;
 
 /// A connection to the member's coordinator, which another listener has since replaced for a while.
@@ -140,4 +140,102 @@ fn a_coordinator_that_is_frozen_while_it_stores_a_transactions_offsets_moves_non
             assert_eq!(member.committed(TOPIC, 0).await, Ok(first + 1));
         }
     });
+}
+
+#[test]
+fn a_commit_that_the_network_held_does_not_move_its_offset_back() {
+    for is_member in [false, true] {
+        World::run(1, async move |world| {
+            let site = Site::start(&world, 2).await;
+            let mut member = site.member();
+            if is_member {
+                member.rebalance(2).await.unwrap();
+            }
+            member.commit(TOPIC, &[(0, 5)]).await.unwrap();
+            let address = member.coordinator().await;
+            let mut old = site.connect(&address).await;
+            member.talk_to(&address).await;
+            member.commit(TOPIC, &[(0, 20)]).await.unwrap();
+            assert!(old.call(&member.commit_request(TOPIC, &[(0, 10)]), 8).await.is_err());
+            assert_eq!(member.committed(TOPIC, 0).await, Ok(20));
+        });
+    }
+}
+
+/// Flink's and Spark's share a group without joining it.
+#[test]
+fn consumers_of_different_partitions_keep_their_connections() {
+    World::run(1, async |world| {
+        let site = Site::start(&world, 2).await;
+        let (mut first, mut second) = (site.member(), site.member());
+        for offset in 0..5 {
+            first.commit(TOPIC, &[(0, offset)]).await.unwrap();
+            second.commit(TOPIC, &[(1, offset)]).await.unwrap();
+        }
+        assert_eq!(world.count("kafka_old_connection_closed"), 0);
+    });
+}
+
+/// librdkafka gives the sequence number of a batch that it has given up to the next.
+#[test]
+fn a_batch_that_was_given_up_at_an_abort_does_not_take_the_place_of_the_next() {
+    World::run(1, async |world| {
+        let site = Site::start(&world, 1).await;
+        let mut producer = started(&site, "till", Protocol::Old).await;
+        for _ in 0..2 {
+            let mut old = site.connect_to_leader(0).await;
+            producer.add(TOPIC, 0).await.unwrap();
+            let late = producer.batch(TOPIC, 0, &["aborted"]);
+            producer.take_back(TOPIC, 0, 1);
+            producer.abort().await.unwrap();
+
+            producer.add(TOPIC, 0).await.unwrap();
+            old.call(&producer.produce_request(TOPIC, 0, late), 11).await.ok();
+            producer.send(TOPIC, 0, &["committed"]).await.unwrap();
+            producer.commit().await.unwrap();
+        }
+        assert_eq!(values(&site, 0).await, ["committed"; 2]);
+    });
+}
+
+/// librdkafka looks for the group's coordinator again when any of its connections ends.
+#[test]
+fn a_producer_that_announces_offsets_and_then_falls_silent_loses_its_connection() {
+    World::run(1, async |world| {
+        let site = Site::start(&world, 1).await;
+        let producer = started(&site, "till", Protocol::Old).await;
+        let mut connection = site.connect(&producer.coordinator.coordinator().await).await;
+        let request = AddOffsetsToTxnRequest::default()
+            .with_transactional_id(producer.id.clone())
+            .with_producer_id(producer.producer.0)
+            .with_group_id(site.member().group);
+        assert_eq!(connection.call(&request, 3).await.unwrap().error_code, 0);
+        connection.timeout = 5 * SECOND;
+        assert_eq!(connection.receive_frame().await.unwrap_err().kind(), std::io::ErrorKind::UnexpectedEof);
+    });
+}
+
+#[test]
+fn a_batch_without_a_producer_id_is_not_stored_behind_what_another_leader_has_stored_since() {
+    for (is_frozen, wait) in [(true, SECOND), (true, 20 * SECOND), (false, SECOND), (false, 5 * SECOND)] {
+        World::run(1, async move |world| {
+            let (site, version) =
+                (Site::start(&world, 1).await, |it: u8| batch(None, [(0, vec![it].into())]));
+            let (twin, address) = site.add_twin("twin", &site.leader(0).await);
+            let mut old = site.connect(&address).await;
+            old.produce(TOPIC, 0, version(1)).await.unwrap().unwrap();
+            if is_frozen {
+                twin.node.pause()
+            } else {
+                site.cut_off(&twin)
+            }
+            old.send_batch(TOPIC, 0, version(2)).await.unwrap();
+            world.sleep(wait).await;
+            site.produce(0, &[version(2), version(3)]).await;
+            twin.node.resume();
+            world.heal();
+            world.sleep(10 * SECOND).await;
+            assert!(site.agreed(0).await.iter().map(|(_, value)| value[0]).eq([1, 2, 3]));
+        });
+    }
 }

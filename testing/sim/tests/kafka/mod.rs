@@ -17,6 +17,7 @@ mod retention;
 mod security;
 mod site;
 mod storms;
+mod terms;
 mod transaction_storms;
 mod transactions;
 mod ways;

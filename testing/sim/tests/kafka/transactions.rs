@@ -9,7 +9,7 @@ use anabranch_world::World;
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::describe_producers_request::TopicRequest;
 use kafka_protocol::messages::{
-    DescribeProducersRequest, DescribeTransactionsRequest, ListTransactionsRequest,
+    ApiVersionsRequest, DescribeProducersRequest, DescribeTransactionsRequest, ListTransactionsRequest,
 };
 
 use super::site::{Site, TOPIC};
@@ -288,5 +288,67 @@ fn open_transactions_are_listed_and_described_with_their_partitions() {
         assert!(
             producers(0).is_empty() && producers(1).iter().map(|it| it.producer_id).eq([open.producer.0])
         );
+    });
+}
+
+#[test]
+fn a_commit_that_has_happened_is_not_refused_when_successors_have_begun_transactions() {
+    in_both_protocols(async |site, protocol| {
+        let mut ends = Vec::new();
+        for turn in 0..40 {
+            let (mut producer, commits) = (started(site, "till", protocol).await, turn % 2 == 0);
+            producer.send(TOPIC, 0, &["debit"]).await.unwrap();
+            ends.push((producer.end_request(true), commits));
+            if commits {
+                producer.commit().await.unwrap();
+            }
+        }
+        let mut last = started(site, "till", protocol).await;
+        last.send(TOPIC, 0, &["credit"]).await.unwrap();
+        restart_hosts(site);
+        for (turn, (end, has_committed)) in ends.into_iter().enumerate() {
+            let told = last.coordinator.ask(&end, protocol.end_version(), |it| it.error_code).await;
+            let expected = match (turn, has_committed) {
+                (..7, _) => Err(InvalidProducerIdMapping),
+                (_, true) => Ok(()),
+                (_, false) => Err(ProducerFenced),
+            };
+            assert_eq!(answer(told.error_code), expected, "{turn}");
+        }
+        assert_eq!(last.commit().await, Ok(()));
+    });
+}
+
+/// kafkajs takes back the sequence numbers of a batch whose reply was lost.
+#[test]
+fn a_shorter_batch_with_a_stored_ones_sequence_number_is_not_taken_for_a_repeat() {
+    in_both_protocols(async |site, protocol| {
+        let mut producer = started(site, "till", protocol).await;
+        producer.send(TOPIC, 0, &["first"]).await.unwrap();
+        let debits = [producer.batch(TOPIC, 0, &["debit", "debit"])];
+        producer.send_batches(TOPIC, 0, &debits).await.unwrap();
+        producer.take_back(TOPIC, 0, 2);
+        restart_hosts(site);
+        assert_eq!(producer.send(TOPIC, 0, &["fee"]).await, Err(OutOfOrderSequenceNumber));
+        assert_eq!(producer.send_batches(TOPIC, 0, &debits).await, Ok(vec![1]));
+    });
+}
+
+#[test]
+fn a_producer_is_told_no_offset_that_another_transaction_could_take() {
+    in_both_protocols(async |site, protocol| {
+        let mut producer = started(site, "till", protocol).await;
+        producer.add(TOPIC, 0).await.unwrap();
+        for (software, expected) in [("librdkafka", -3), ("apache-kafka-java", -1)] {
+            let mut connection = site.connect_to_leader(0).await;
+            let versions = ApiVersionsRequest::default().with_client_software_name(software.into());
+            connection.call(&versions, 3).await.unwrap();
+            let batch = producer.batch(TOPIC, 0, &["a", "b", "c"]);
+            let request = producer.produce_request(TOPIC, 0, batch);
+            connection.send(&request, protocol.produce_version()).await.unwrap();
+            assert_eq!(connection.receive_offset().await.unwrap(), Ok(expected));
+        }
+        producer.commit().await.unwrap();
+        assert_eq!(values(site, 0).await, ["a", "b", "c"].repeat(2));
     });
 }

@@ -1,0 +1,9 @@
+# Bug 2629: Kafka Streams lost a committed transaction's state
+
+An independent test found it. A commit took over twice `max.block.ms`. Streams gave it up, restored its state to the changelog's end, and went on behind the commit when that landed. Its counts were too low for good.
+
+**Cause.** The end left out a transaction that was about to commit, and the group waited only for partitions that changed hands.
+
+**Fix.** The end of a compacted partition or a changelog waits for the transactions there that have offsets or are committing. See [kafka-pending-commits](../kafka-pending-commits.md).
+
+**Test.** `a_changelogs_end_waits_for_a_transaction_that_has_sent_its_offsets_and_for_no_earlier_one`

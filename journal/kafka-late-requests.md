@@ -1,0 +1,38 @@
+# Kafka's late requests
+
+## The problem
+
+Kafka's requests have no id or date. Bugs 2080 and 2460 had added a check of the connection's age to eight handlers, one at a time. Tests then found late copies of Produce, DeleteTopics and AlterConfigs, which had no check, and a plain commit that passed its own.
+The same tests found that a cut-off or drained listener kept its clients, since nothing that it said made them look elsewhere.
+
+## What can be judged
+
+| choice | against it |
+| --- | --- |
+| Refuse a change of a topic that has changed since the connection's last exchange | A late request and a wanted one on an idle connection look the same. librdkafka's administrator does not ask again, so the second of two administrators would fail with no fault. |
+| Take the controller's request id when the connection is made | The same. |
+| Close only the connections that bring a change after a pause | An administrator's first change would fail, minutes after the pause. One whose connection is closed at once connects again unnoticed. |
+| **Close every connection when something has happened that could have held a request** | Clients connect again after each such event. |
+
+Those events are a pause of the listener, the controller's silence during a change, and lost packets, which TCP's keepalive notices.
+The check for a pause comes before each poll of a connection's task. So it does not matter which task runs first after a thaw, and a request that was frozen halfway takes no further step.
+
+A coordinator can be exact, since one client changes each subject, and sends again only on a newer connection. Taking the group as the subject would have made Flink's consumers, which share a group without joining it, close each other's connections. So a commit without a member has one subject for each partition.
+Each call declares its subjects in one table, and cannot be served without a line there. The check is repeated before every step, which replaced the second check that TxnOffsetCommit needed after a wait.
+
+## No storms
+
+- The listener's clock ticks ahead of its other tasks, so a backlog is no pause. Only a freeze, or a single step of 1.75 s, is one.
+- A host also finds most others silent when it has outlived them. So it turns clients away only if no container answers either, and asks only then. The controller plays no part, so producers and consumers go on without it.
+- The first plan had a drained listener take no connections. But it may be a client's only bootstrap server, so it refuses only fetches, as it already did for writes and groups.
+- A batch without a producer id is refused only if another leader has written meanwhile. Refusing it for its age alone would have reordered a live producer's batches whenever the store was slow, and refusing at each scale would have lost those of `acks=0`.
+
+## What it costs
+
+- librdkafka's administrator fails if the controller is silent for 2 s, where it used to wait for 10.
+- It also fails once if it sets an offset that a consumer outside the group has committed on a newer connection.
+- A connection that is idle costs a keepalive probe each second, and is broken by 3 s of lost packets. An idle listener wakes four times a second.
+
+## What is left
+
+A change of topics is still served late if a proxy holds it and answers the keepalive probes, or if its client gave it up within a freeze of under 2 s. Neither can be told from a request that is wanted.
