@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 
-use crate::tuning::{FRESH_FOR, REFRESH_PATIENCE, SHORTEST_REFRESH_INTERVAL, USABLE_FOR};
+use crate::tuning::{CATCH_UP_PATIENCE, FRESH_FOR, REFRESH_PATIENCE, SHORTEST_REFRESH_INTERVAL, USABLE_FOR};
 
 /// It is given the last answer.
 type Ask<T> = Box<dyn Fn(Option<Arc<T>>) -> BoxFuture<'static, Result<T>> + Send + Sync>;
@@ -69,6 +69,27 @@ impl<T: Send + Sync + 'static> Cached<T> {
             }
         }
         self.call_within(Duration::ZERO).1.await
+    }
+
+    /// The answer to a call that has begun at this time or later. `None` if the cluster is slow to answer.
+    pub async fn asked_since(&self, time: Instant) -> Option<Result<Arc<T>>> {
+        loop {
+            let (began, answer) = self.call_within(self.env.now() - time + Duration::from_nanos(1));
+            let answer = match answer.peek() {
+                Some(answer) => answer.clone(),
+                None => {
+                    self.env
+                        .timeout(
+                            (began + CATCH_UP_PATIENCE).saturating_duration_since(self.env.now()),
+                            answer,
+                        )
+                        .await?
+                }
+            };
+            if began >= time {
+                return Some(answer);
+            }
+        }
     }
 
     pub fn is_unknown(&self) -> bool {

@@ -30,6 +30,9 @@ struct Wanted {
     head: i64,
     offset: i64,
     limit_bytes: usize,
+    /// Its end has all that had been acknowledged when the fetch came.
+    is_end_true: bool,
+    is_led_here: bool,
     batches: Vec<Bytes>,
 }
 
@@ -45,7 +48,8 @@ pub async fn fetch(
         ));
     }
     let (env, limit_bytes) = (&broker.env, bytes_of(request.max_bytes));
-    let deadline = env.now() + wait_of(request.max_wait_ms);
+    let came_at = env.now();
+    let deadline = came_at + wait_of(request.max_wait_ms);
     let has_departed = broker.brokers.recent().await?.has_departed();
     let (mut found, is_loader) = (Vec::new(), local_state::is_loader(&client_id));
     for asked in &request.topics {
@@ -56,6 +60,10 @@ pub async fn fetch(
         );
     }
     let mut wanted = join_all(found).await;
+    let catch_up =
+        async |it: &mut Wanted| it.is_end_true = it.followed.catch_up(came_at, it.is_led_here).await;
+    let unsure = wanted.iter_mut().flatten().filter(|it| !it.is_end_true);
+    broker.within(CATCH_UP_PATIENCE, join_all(unsure.map(catch_up))).await;
     let enough = await_records(&wanted, bytes_of(request.min_bytes));
     env.timeout(deadline.saturating_duration_since(env.now()), enough).await;
 
@@ -97,7 +105,10 @@ async fn find(
     let (topic, offset) = (topic?, asked.fetch_offset);
     let partition = topic.partition(asked.partition)?;
     let (followed, head) = (broker.partitions.get(&topic, partition), topic.first_offset(partition));
-    let end = match followed.known_end()?.filter(|end| offset <= *end) {
+    let brokers = broker.brokers.recent().await?;
+    let is_led_here = brokers.leader(&topic.description.map, partition) == brokers.own;
+    let known_end = followed.known_end()?.filter(|end| offset <= *end);
+    let end = match known_end {
         Some(end) => end,
         None => {
             let behind = || Failure::try_again("the partition's end is not known yet");
@@ -116,6 +127,8 @@ async fn find(
         head,
         offset,
         limit_bytes: bytes_of(asked.partition_max_bytes),
+        is_end_true: known_end.is_none(),
+        is_led_here,
         batches: Vec::from_iter(over_gap.map(|it| it.bytes().clone())),
     })
 }
@@ -168,6 +181,10 @@ async fn read(wanted: &mut Outcome<Wanted>, spent: &Mutex<usize>, total_bytes: u
 }
 
 fn answer(index: i32, wanted: Outcome<Wanted>) -> PartitionData {
+    // A client takes a reply without records for the partition's end.
+    let unknown = || Failure::try_again("the partition's end is not known at present");
+    let wanted =
+        wanted.and_then(|it| if it.is_end_true || !it.batches.is_empty() { Ok(it) } else { Err(unknown()) });
     let found = wanted.and_then(|it| Ok((it.followed.known_end()?.map_or(-1, |end| end.max(it.offset)), it)));
     let data = PartitionData::default().with_partition_index(index).with_error_code(error_fields(&found).0);
     let Ok((end, Wanted { head, batches, .. })) = found else { return data.with_high_watermark(-1) };

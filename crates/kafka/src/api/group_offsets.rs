@@ -28,6 +28,7 @@ use kafka_protocol::messages::{
     OffsetFetchResponse, TopicName,
 };
 
+use super::transaction_offsets::replace_pending;
 use super::{Answer, Budget, Call};
 use crate::access::Caller;
 use crate::coordinators::{Change, Shard};
@@ -87,6 +88,14 @@ impl NewOffsets {
         self.rows.keys().map(|(_, topic, partition, _)| (topic.clone(), *partition)).collect()
     }
 
+    /// The rows of those that are for these partitions.
+    pub fn puts_among(&self, partitions: &BTreeSet<(String, i32)>) -> Vec<Change> {
+        let is_among = |(_, topic, index, _): &OffsetKey| {
+            !partitions.is_empty() && partitions.contains(&(topic.clone(), *index))
+        };
+        self.rows.iter().filter(|(key, _)| is_among(key)).map(|(key, row)| Change::put(key, row)).collect()
+    }
+
     /// Fails unless the shard has room for them, and for `growth` more bytes.
     pub fn changes(&self, shard: &Shard, mut growth: usize) -> Outcome<Vec<Change>> {
         let mut changes = Vec::new();
@@ -128,11 +137,19 @@ pub async fn commit(call: Call, request: OffsetCommitRequest) -> Result<Answer<O
             call.caller.require_reader()?;
             call.broker.coordinators.await_earlier_cuts(&shard).await?;
         }
+        let identity = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
+        let admit = || {
+            let (generation, now) = (request.generation_id_or_member_epoch, call.broker.env.now());
+            groups::inspect(&shard, &name, |group| group.admit_commit(&identity, generation, now))
+        };
+        if hooks::has_pending(&shard.tables(), &name) {
+            groups::require_use(&shard, &name, &call.caller)?;
+            groups::vouch(&shard, admit()).await?;
+            Box::pin(replace_pending(&call.broker, &shard, &name, &offsets)).await?;
+        }
         let turn = shard.lock(&name).await;
         let counted = groups::require_access(&shard, &name, &call.caller).await?;
-        let identity = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
-        let (generation, now) = (request.generation_id_or_member_epoch, call.broker.env.now());
-        let admitted = groups::inspect(&shard, &name, |group| group.admit_commit(&identity, generation, now));
+        let admitted = admit();
         if admitted.is_err() || offsets.rows.is_empty() {
             drop(turn);
             return groups::vouch(&shard, admitted).await;

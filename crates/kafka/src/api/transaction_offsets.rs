@@ -1,7 +1,7 @@
 //! TxnOffsetCommit. The offsets go to a shadow of their group's shard, and so appear just when the transaction's records do.
 
 use anabranch_client::Chain;
-use anabranch_model::Right;
+use anabranch_model::{Level, Right, Segment, TxnId};
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::txn_offset_commit_response::{
     TxnOffsetCommitResponsePartition, TxnOffsetCommitResponseTopic,
@@ -11,7 +11,8 @@ use kafka_protocol::messages::{TxnOffsetCommitRequest, TxnOffsetCommitResponse};
 use super::group_offsets::{NewOffsets, look_up};
 use super::transactions::code_of;
 use super::{Answer, Call};
-use crate::coordinators::Change;
+use crate::broker::Broker;
+use crate::coordinators::{Change, Shard, shard_for};
 use crate::failure::{Failure, Outcome, error_fields};
 use crate::groups::hooks::{self, SentOffsets};
 use crate::groups::{self, Group, Identity};
@@ -109,17 +110,51 @@ async fn store(call: &Call, request: &TxnOffsetCommitRequest, offsets: &NewOffse
     drop((first_row, counted, groups_turn, own_turn));
     noted.await?;
 
-    let (now, link) = (broker.env.wall_clock(), broker.env.random().max(1));
+    append(broker, (&shard, group), (enlisted.txn, enlisted.shard.expect("it was asked for")), &changes).await
+}
+
+/// A plain commit also replaces what open transactions have sent for its partitions, or they would move its offsets back.
+pub(super) async fn replace_pending(
+    broker: &Broker,
+    shard: &Shard,
+    group: &str,
+    offsets: &NewOffsets,
+) -> Outcome<()> {
+    let in_the_way = |((_, id), row): (&(String, String), &SentOffsets)| {
+        let changes = offsets.puts_among(&row.pending);
+        (!changes.is_empty()).then(|| (id.clone(), row.txn, changes))
+    };
+    let pending = Vec::from_iter(shard.tables().sent_to(group).filter_map(in_the_way));
+    for (id, txn, changes) in pending.into_iter().filter(|_| broker.env.level().is_at_least(Level(4))) {
+        let find = || remote::find_shadow(broker, &id, txn, shard_for(group).index());
+        if let Some(segment) = find().await?
+            && let Err(failure) = append(broker, (shard, group), (txn, segment), &changes).await
+            // Its coordinator answers once an ending is over.
+            && find().await?.is_some()
+        {
+            return Err(failure);
+        }
+    }
+    Ok(())
+}
+
+async fn append(
+    broker: &Broker,
+    (shard, group): (&Shard, &str),
+    (txn, segment): (TxnId, Segment),
+    changes: &[Change],
+) -> Outcome<()> {
+    let (now, link, mut previous) = (broker.env.wall_clock(), broker.env.random().max(1), 0);
     let events = changes.iter().map(|change| change.to_event(group, now)).collect::<Result<Vec<_>, _>>()?;
-    let chain = Chain::new(&place.stream, place.number.index() as u16).in_transaction(enlisted.txn);
-    let (segment, mut previous) = (enlisted.shard.expect("it was asked for"), 0);
+    let place = broker.coordinators.place_of(group).await?;
+    let chain = Chain::new(&place.stream, place.number.index() as u16).in_transaction(txn);
     loop {
         match chain.extend(segment, (previous, link), true, &events).await.map_err(Failure::of_store)? {
             mark if mark.sequence.0 == link => return Ok(()),
             mark if mark.sealed => return Err(ending()),
             mark => previous = mark.sequence.0,
         }
-        // What the shadow has may be later offsets, from a producer that has given this request up.
+        // What the shadow has may be later offsets, from a client that has given this request up.
         shard.confirm().await?;
     }
 }

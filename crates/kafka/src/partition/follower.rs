@@ -176,6 +176,7 @@ impl Follower {
             state.log.add(batch);
         }
         state.log.advance(reached);
+        followed.advanced.notify_waiters();
         if reached.place.segment != segment {
             self.pipeline.begin_segment();
             self.last_link_at = None;

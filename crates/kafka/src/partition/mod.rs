@@ -1,6 +1,7 @@
 //! The partitions that a listener follows, as requests see them. Each has one task, its `follower`.
 
 mod counter;
+mod ends;
 mod follower;
 mod gaps;
 mod log;
@@ -15,8 +16,8 @@ mod scan;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Instant;
 
 use anabranch_client::{Client, Stream};
@@ -29,6 +30,7 @@ use tokio::sync::futures::Notified;
 
 pub use self::counter::Checkpoint;
 use self::counter::Counter;
+use self::ends::SegmentEnds;
 use self::gaps::Gaps;
 pub use self::gaps::empty_batch_before;
 use self::log::Log;
@@ -64,6 +66,7 @@ struct Context {
     kept_scans: Pool,
     producers: Arc<ProducerPool>,
     bulk: BulkTurns,
+    ends: SegmentEnds,
     memory_bytes: usize,
     partitions: AtomicUsize,
 }
@@ -85,6 +88,9 @@ pub struct Followed {
     nudge: Notify,
     /// Wakes the requests that wait for it.
     changed: Notify,
+    /// Wakes those that wait for it to get past other partitions' batches too.
+    advanced: Notify,
+    has_transactions: AtomicBool,
 }
 
 struct State {
@@ -117,6 +123,7 @@ impl Partitions {
             kept_scans,
             producers,
             bulk,
+            ends: Default::default(),
             memory_bytes,
             partitions,
         });
@@ -152,7 +159,18 @@ impl Partitions {
         let (stream, state, nudge, changed) =
             (topic.stream.clone(), state.into(), Notify::new(), Notify::new());
         let (context, gaps) = (self.context.clone(), Gaps::new(&self.context.topics, topic, partition));
-        let followed = Arc::new(Followed { context, stream, gaps, partition, state, nudge, changed });
+        let (advanced, has_transactions) = Default::default();
+        let followed = Arc::new(Followed {
+            context,
+            stream,
+            gaps,
+            partition,
+            state,
+            nudge,
+            changed,
+            advanced,
+            has_transactions,
+        });
         let _follower =
             env.spawn(follower::run(self.context.clone(), followed.clone(), topic.description.gaps.clone()));
         entries.insert(key, Entry { followed: followed.clone(), used_at: env.now(), _follower });
@@ -167,6 +185,7 @@ impl Partitions {
         let (mut entries, now) = (self.entries.lock(), self.context.env.now());
         entries.retain(|_, entry| now < entry.used_at + IDLE_PARTITION_TIMEOUT);
         self.context.partitions.store(entries.len(), Relaxed);
+        self.context.ends.drop_idle(now);
         // Each has another share of the memory by now, and may have requests that have timed out.
         entries.values().for_each(|entry| entry.followed.nudge.notify_one());
     }
@@ -240,6 +259,7 @@ impl Followed {
         state.log.trim_cache(0);
         state.scans.clear();
         state.failure.get_or_insert(error);
+        self.advanced.notify_waiters();
         self.changed.notify_waiters();
     }
 }

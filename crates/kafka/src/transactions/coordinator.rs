@@ -226,6 +226,11 @@ impl<'a> Held<'a> {
         self.save(row).await.map(|()| enlisted)
     }
 
+    /// The segment in whose shadow the transaction has this shard's offsets. If there is none, the transaction is over.
+    pub fn find_shadow(&self, txn: TxnId, shard: u32) -> Option<Segment> {
+        self.row.as_ref()?.open().filter(|open| open.id == txn)?.shards.get(&shard).copied()
+    }
+
     fn find(row: &StoredId, request: &Enlist) -> Option<Enlisted> {
         let txn = row.open()?;
         let place = |it: &Wanted| {

@@ -1,10 +1,11 @@
 //! Calls to a transactional id's coordinator from other listeners, or from its own. Any of them may be repeated.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::sync::Arc;
 
 use anabranch_model::formats::Format;
-use anabranch_model::{Level, Timestamp, TxnId, codec};
+use anabranch_model::{Level, Segment, Timestamp, TxnId, codec};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use kafka_protocol::ResponseError as Code;
@@ -33,6 +34,7 @@ enum Request {
     /// Its reply also has the producer's aborts.
     EnlistFor(String, Enlist, Option<Sender>),
     FindPending(FindPending),
+    FindShadow(String, TxnId, u32),
 }
 
 /// A producer that has a partition in its open transaction.
@@ -54,6 +56,11 @@ pub async fn enlist(
         true => call_coordinator(broker, id, &Request::EnlistFor(id.to_owned(), request, sender)).await,
         false => Ok((call_coordinator(broker, id, &Request::Enlist(id.to_owned(), request)).await?, 0)),
     }
+}
+
+/// See [`Held::find_shadow`].
+pub async fn find_shadow(broker: &Broker, id: &str, txn: TxnId, shard: u32) -> Outcome<Option<Segment>> {
+    call_coordinator(broker, id, &Request::FindShadow(id.to_owned(), txn, shard)).await
 }
 
 pub(super) async fn find_pending(broker: &Broker, at: BrokerId, request: FindPending) -> Outcome<Vec<TxnId>> {
@@ -133,6 +140,9 @@ async fn answer(broker: &Broker, request: &[u8]) -> Bytes {
         }
         Ok(Request::EnlistFor(id, request, sender)) => {
             encode(Held::with(broker, &id, |held| Box::pin(held.enlist_for(&request, sender))).await)
+        }
+        Ok(Request::FindShadow(id, txn, shard)) => {
+            encode(Held::with(broker, &id, |held| Box::pin(ready(Ok(held.find_shadow(txn, shard))))).await)
         }
         Ok(Request::FindPending(request)) => encode(own_pending(broker, &request).await),
         Ok(Request::Doom(id, tie)) => encode(Held::with(broker, &id, |held| Box::pin(held.doom(&tie))).await),

@@ -192,6 +192,7 @@ impl Writes {
         let request = Enlist { claim: self.claim.clone(), may_add: self.may_add, partitions, shard: None };
         let followed =
             Vec::from_iter(batches.iter().map(|it| broker.partitions.get(&it.topic, it.partition)));
+        followed.iter().for_each(|it| it.note_transaction());
         // A topic that is not followed yet may have been deleted long ago, and would spoil the transaction.
         let unknown = followed.iter().filter(|it| !matches!(it.known_end(), Ok(Some(_))));
         try_join_all(unknown.map(|it| it.true_end())).await?;

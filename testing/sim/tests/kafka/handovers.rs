@@ -372,3 +372,19 @@ fn offsets_that_name_no_member_are_lost_with_the_member_that_has_their_partition
         assert_eq!(producer.commit().await, Err(ProducerFenced));
     });
 }
+
+#[test]
+fn a_transaction_does_not_undo_a_plain_commit_that_came_after_its_offsets() {
+    in_both_protocols(async |site, protocol| {
+        let (mut member, mut producer) = first_owner(site, protocol, None).await;
+        for (commits, later, expected) in [(true, 50, [50, 10]), (false, 60, [60, 10])] {
+            producer.send_offsets(&mut member, TOPIC, &[(INPUT, later - 40), (2, later - 40)]).await.unwrap();
+            member.commit(TOPIC, &[(INPUT, later)]).await.unwrap();
+            producer.end(commits).await.unwrap();
+            assert_eq!(
+                [member.committed(TOPIC, INPUT).await, member.committed(TOPIC, 2).await],
+                expected.map(Ok)
+            );
+        }
+    });
+}

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anabranch_client::{ReadOptions, ScalePlan, TxnStatus};
 use anabranch_model::TxnId;
-use anabranch_sim::kafka::{Protocol, Transactor, answer, topic_name};
-use anabranch_world::World;
+use anabranch_sim::kafka::{Protocol, Transactor, answer, fetch_request, topic_name};
+use anabranch_world::{Impairment, World};
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::describe_producers_request::TopicRequest;
 use kafka_protocol::messages::{
@@ -350,5 +350,26 @@ fn a_producer_is_told_no_offset_that_another_transaction_could_take() {
         }
         producer.commit().await.unwrap();
         assert_eq!(values(site, 0).await, ["a", "b", "c"].repeat(2));
+    });
+}
+
+#[test]
+fn a_fetch_that_follows_a_commit_gives_no_end_from_before_it() {
+    World::run(1, async |world| {
+        let site = &Site::start(&world, 1).await;
+        let mut producer = started(site, "till", Protocol::New).await;
+        let leader = site.leader(0).await;
+        let (twin, address) =
+            site.add_twin("twin", site.cluster.seeds.iter().find(|it| **it != leader).unwrap());
+        let mut connection = site.connect(&address).await;
+        let request = |offset| fetch_request(TOPIC, 0, offset, 1000).with_max_wait_ms(0);
+        assert_eq!(connection.fetch(&request(0)).await.unwrap().unwrap().end, 0);
+        let late = Impairment { delay: SECOND / 5, ..Default::default() };
+        site.rig.deployment.hosts().iter().for_each(|host| world.impair(&host.node, &twin.node, late));
+        for offset in 0..3 {
+            producer.send(TOPIC, 0, &["debit"]).await.unwrap();
+            producer.commit().await.unwrap();
+            assert_eq!(connection.fetch(&request(offset)).await.unwrap().unwrap().end, offset + 1);
+        }
     });
 }
