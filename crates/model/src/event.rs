@@ -187,6 +187,24 @@ impl NewEvent<'_> {
     /// As [`NewEvent::encode`], but with any time. It is for a time that comes from a stored event.
     #[inline]
     pub fn encode_copy(self, buffer: &mut BytesMut) -> Result<Event> {
+        self.encode_within(buffer, check_sizes)
+    }
+
+    /// As [`NewEvent::encode_copy`], but as large as the layout allows, which is more than can be stored. It is for a reader
+    /// of Kafka's records, whose limits are others.
+    pub fn encode_to_read(self, buffer: &mut BytesMut) -> Result<Event> {
+        self.encode_within(buffer, |key_bytes, body_bytes| {
+            Error::require_size("a key", key_bytes, u16::MAX.into())?;
+            Error::require_size("a payload", body_bytes, (1 << BODY_BITS) - 1)
+        })
+    }
+
+    #[inline]
+    fn encode_within(
+        self,
+        buffer: &mut BytesMut,
+        check_sizes: impl Fn(usize, usize) -> Result<()>,
+    ) -> Result<Event> {
         let Self { key, headers, time, .. } = self;
         let payload = self.payload.unwrap_or_default();
         let (mut flags, mut body_bytes) = (if self.payload.is_none() { TOMBSTONE } else { 0 }, payload.len());
@@ -265,6 +283,19 @@ impl Event {
     pub fn split_from(bytes: &mut Bytes) -> Result<Self> {
         let header = EventHeader::verify(bytes)?;
         Ok(Self { header, bytes: bytes.split_to(header.event_bytes()) })
+    }
+
+    /// A copy that shares no memory with other events.
+    pub fn detached(&self) -> Self {
+        Self { header: self.header, bytes: Bytes::copy_from_slice(&self.bytes) }
+    }
+
+    /// It fails only for one from [`NewEvent::encode_to_read`].
+    #[inline]
+    pub fn require_storable(&self) -> Result<()> {
+        let EventHeader { key_bytes, body_bytes, .. } = self.header;
+        check_sizes(key_bytes, body_bytes as usize)
+            .or_else(|_| check_sizes(key_bytes, self.body().counted_bytes))
     }
 
     pub fn key(&self) -> &[u8] {

@@ -71,6 +71,12 @@ impl Partition {
     pub fn keys(self) -> KeyRange {
         KeyRange::of_key(self.routing_key())
     }
+
+    /// That hash, and the one beside it, by which a native reader's position says how far it is into a batch.
+    pub fn keys_with_marker(self) -> KeyRange {
+        let start = self.keys().start() & !1;
+        KeyRange::new(start, start + 2).expect("there is an even number of hashes")
+    }
 }
 
 impl fmt::Display for Partition {

@@ -10,7 +10,7 @@ use anabranch_processes::{Plan, Port, Role, wait_for};
 use crate::shell::{Running, Shell, numbers};
 
 /// With all its listeners' addresses.
-fn cluster() -> (Shell, String) {
+pub fn cluster() -> (Shell, String) {
     let mut shell = Shell::with_plan(&[], |plan| Plan {
         kafka: Some(Vec::new()),
         http: Some(Default::default()),
@@ -28,7 +28,7 @@ fn start_kcat(brokers: &str, words: &str) -> Running {
 }
 
 #[track_caller]
-fn kcat(brokers: &str, input: &str, words: &str) -> Vec<String> {
+pub fn kcat(brokers: &str, input: &str, words: &str) -> Vec<String> {
     let mut kcat = start_kcat(brokers, words);
     kcat.0.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
     let lines = kcat.lines().collect();

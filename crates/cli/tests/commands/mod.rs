@@ -16,3 +16,4 @@ mod tables;
 mod transactions;
 mod up;
 mod versions;
+mod ways;

@@ -3,12 +3,14 @@
 //! The answer comes from one unbroken read, from a start to a cut. If retention or compaction overtakes that, the search
 //! begins again from the new head to a new cut. With the old cut, it would miss a key whose events are all after that.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anabranch_model::{Error, Result};
+use anabranch_model::{CommitNumber, Error, EventId, Result, Timestamp};
 
 use super::{Allowance, ReadOptions, Reader, Start, StoredEvent};
 use crate::Stream;
+use crate::kind::StreamKind;
 
 /// Gives what `keep` made of the last event, and the reader at its end. Without `until`, it reads up to the present.
 ///
@@ -30,13 +32,13 @@ pub async fn find_last<T>(
             if options.until.is_none() {
                 (options.until, options.until_or_later) = (Some(stream.tail().await?), true);
             }
-            let (mut reader, mut last) =
-                (Reader::open_at(stream, start.clone(), options, allowance.clone()).await?, None);
+            let mut reader = Reader::open_at(stream, start.clone(), options, allowance.clone()).await?;
             // An event that has been replaced is not the last.
             reader.is_replaying = false;
-            while let Some(mut batch) = reader.next_batch().await? {
-                last = batch.pop().map(&keep).transpose()?;
-            }
+            let last = match stream.kind() {
+                StreamKind::Plain => last_event(&mut reader, &keep).await?,
+                StreamKind::Topic { .. } => last_record(&mut reader, &keep).await?,
+            };
             Ok((last, reader))
         };
         match search.await {
@@ -46,6 +48,42 @@ pub async fn find_last<T>(
                 }
             }
             found => return found,
+        }
+    }
+}
+
+async fn last_event<T>(reader: &mut Reader, keep: impl Fn(StoredEvent) -> Result<T>) -> Result<Option<T>> {
+    let mut last = None;
+    while let Some(mut batch) = reader.next_batch().await? {
+        last = batch.pop().map(&keep).transpose()?;
+    }
+    Ok(last)
+}
+
+/// Producers with different partitioners may have put one key in several partitions, which have no order among them.
+async fn last_record<T>(reader: &mut Reader, keep: impl Fn(StoredEvent) -> Result<T>) -> Result<Option<T>> {
+    let mut lasts = BTreeMap::new();
+    while let Some(event) = reader.next_event().await? {
+        let written = Written { id: event.id(), commit: event.commit, time: event.time() };
+        lasts.insert(reader.unpacker.as_ref().and_then(|it| it.partition()), (written, keep(event)?));
+    }
+    let last = lasts.into_values().reduce(|one, other| if one.0.is_after(&other.0) { one } else { other });
+    Ok(last.map(|(_, kept)| kept))
+}
+
+struct Written {
+    id: EventId,
+    commit: Option<CommitNumber>,
+    time: Timestamp,
+}
+
+impl Written {
+    /// By the store's own order where it has one, and otherwise by the writers' word.
+    fn is_after(&self, other: &Self) -> bool {
+        match self.commit.zip(other.commit) {
+            _ if self.id.segment == other.id.segment => self.id > other.id,
+            Some((own, others)) if own != others => own > others,
+            _ => self.time >= other.time,
         }
     }
 }

@@ -7,6 +7,7 @@ pub(crate) mod cursor;
 mod key_reader;
 pub(crate) mod last;
 mod late_start;
+mod markers;
 mod options;
 mod records;
 mod sample;
@@ -15,6 +16,7 @@ pub(crate) mod subscription;
 #[cfg(test)]
 mod tests;
 pub(crate) mod time;
+mod topic_key;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,6 +28,7 @@ use anabranch_wire::calls::control::{Base, GetBase};
 use anabranch_wire::calls::events::Subscribe;
 use tokio::sync::mpsc;
 
+use crate::kind::StreamKind;
 use crate::transport::Wait;
 use crate::worker::TickClock;
 use crate::{Stream, position};
@@ -33,6 +36,7 @@ pub use allowance::{Allowance, Room};
 use base::BaseLeg;
 use cursor::{Cursor, Leg};
 pub use key_reader::KeyReader;
+use markers::Unmarked;
 pub use options::{ReadOptions, Start};
 use records::Unpacker;
 pub use stored_event::StoredEvent;
@@ -125,15 +129,24 @@ impl Reader {
     /// `position` is that of `options.from`.
     async fn open_at(
         stream: &Stream,
-        mut position: Position,
+        position: Position,
         mut options: ReadOptions,
         allowance: Option<Arc<dyn Allowance>>,
     ) -> Result<Self> {
-        let unpacker = Unpacker::for_reader(stream, &mut position, &mut options)?;
         for given in options.until.iter().chain([&position]) {
             position::require_usable(given, stream).await?;
-            given.require_covers(options.key_range())?;
         }
+        let (unpacker, position) = match stream.kind() {
+            StreamKind::Topic { partitions } if !options.keeps_batches => {
+                let (unpacker, from) =
+                    Box::pin(Unpacker::for_reader(stream, partitions, position, &mut options)).await?;
+                (Some(unpacker), from)
+            }
+            kind @ (StreamKind::Plain | StreamKind::Topic { .. }) => {
+                options.require_covered(&position)?;
+                (None, Unmarked::of(position, kind).0)
+            }
+        };
         let mut reader = Self::within(stream, position, options, None, allowance);
         reader.unpacker = unpacker;
         if late_start::is_late(&reader.cursor) {
@@ -144,7 +157,7 @@ impl Reader {
                 reader.until_or_later,
             ))
             .await?;
-            reader.seek(&reader.position());
+            reader.move_to(&Unmarked::at(&reader.cursor));
         }
         reader.objection.take().map_or(Ok(reader), Err)
     }
@@ -155,12 +168,12 @@ impl Reader {
         options: ReadOptions,
         clock: Option<TickClock>,
     ) -> Self {
-        Self::within(stream, position, options, clock, None)
+        Self::within(stream, Unmarked::of(position, stream.kind()).0, options, clock, None)
     }
 
     fn within(
         stream: &Stream,
-        position: Position,
+        position: Unmarked,
         options: ReadOptions,
         clock: Option<TickClock>,
         allowance: Option<Arc<dyn Allowance>>,
@@ -170,7 +183,7 @@ impl Reader {
             stream: stream.clone(),
             keys: options.key_range(),
             is_replaying: options.is_replay(),
-            cursor: Cursor::new(position.clone(), options.until),
+            cursor: Cursor::new(position.get().clone(), options.until),
             key: options.key,
             until_or_later: options.until_or_later,
             displaced: BTreeMap::new(),
@@ -196,7 +209,7 @@ impl Reader {
             last_read: None,
             unpacker: None,
         };
-        reader.seek(&position);
+        reader.move_to(&position);
         reader
     }
 
@@ -246,12 +259,21 @@ impl Reader {
             Before::Place(place) => self.cursor.replace(place),
             Before::Position(position) => self.cursor.seek(position),
         }
-        self.seek(&self.position());
+        self.move_to(&Unmarked::at(&self.cursor));
         true
     }
 
     /// Subscriptions that are of use at the new position go on undisturbed.
     pub(crate) fn seek(&mut self, position: &Position) {
+        let (position, skips) = Unmarked::of(position.clone(), self.stream.kind());
+        if let Some(unpacker) = &mut self.unpacker {
+            unpacker.restart(skips);
+        }
+        self.move_to(&position);
+    }
+
+    fn move_to(&mut self, position: &Unmarked) {
+        let position = position.get();
         let places = position::within(&position.places, self.keys).collect();
         self.cursor.seek(Position { cluster: None, stream: position.stream, places });
         self.cursor.follow_limits_into_base();

@@ -76,6 +76,11 @@ impl ReadOptions {
         matches!(self.from, Start::At(_)) && self.until.is_some() && !self.until_or_later
     }
 
+    /// Refuses a start or an end that lacks some of the keys.
+    pub(super) fn require_covered(&self, from: &Position) -> Result<()> {
+        self.until.iter().chain([from]).try_for_each(|given| given.require_covers(self.key_range()))
+    }
+
     pub(super) fn key_range(&self) -> KeyRange {
         self.key.as_deref().map_or(self.keys, KeyRange::of_key)
     }

@@ -3,24 +3,20 @@
 //! A record's id is its batch's, with its offset's delta added. A batch takes at least a byte for each record, so no two
 //! have the same, and compaction changes none.
 //!
-//! A reader may stop inside a batch, but hosts read only from the start of one. Its position then stays before the batch,
-//! and has a *marker*: the place of the hash beside the partition's, which has no events, is at the id of the next
-//! record. So such a position is saved, divided and joined like any other.
+//! A stage of release 0.4.0 stores most of its output in a topic as it is, in no batch. Such an *unplaced* event has no
+//! offset, so Kafka's consumers cannot get it. It is given here like any record.
 
-use std::collections::BTreeMap;
-
-use anabranch_model::{Error, EventId, KeyRange, NewEvent, Offset, Place, Position, Result, Timestamp};
-use anabranch_records::{Partition, Records, StoredBatch};
+use anabranch_model::{CommitNumber, Error, EventId, KeyRange, NewEvent, Position, Result, Timestamp, Token};
+use anabranch_records::{Batch, Partition, Records, StoredBatch};
 use bytes::BytesMut;
 
-use super::{Allowance, BatchLimit, Before, ReadOptions, Reader, StoredEvent};
+use super::markers::{self, Skips, Unmarked};
+use super::{Allowance, BatchLimit, Before, ReadOptions, Reader, StoredEvent, topic_key};
 use crate::Stream;
+use crate::kind::StreamKind;
 use crate::tuning::FULL_BATCH_BYTES;
 
 const ONE: BatchLimit = BatchLimit { events: 1, bytes: usize::MAX };
-
-/// In each of these partitions, the records before this id have been given.
-type Skips = BTreeMap<Partition, EventId>;
 
 #[derive(Default)]
 pub struct Unpacker {
@@ -35,93 +31,124 @@ pub struct Unpacker {
 }
 
 struct OpenBatch {
-    partition: Partition,
-    /// Its event, until that has been unpacked.
-    packed: Option<StoredBatch>,
-    rest: Records,
+    /// `None` for an unplaced event.
+    partition: Option<Partition>,
+    rest: Rest,
     id: EventId,
-    commit: Option<anabranch_model::CommitNumber>,
+    commit: Option<CommitNumber>,
     time: Timestamp,
     /// Its records with a lower delta have been given or passed over.
     passed: u64,
 }
 
+enum Rest {
+    Packed(Batch),
+    Records(Records),
+    Unplaced(StoredEvent),
+}
+
+/// Why the next record cannot be given. It is not passed over, so this comes again.
+enum Obstacle {
+    NoRoom(Error),
+    /// With how many of its batch's offsets a reader would have to pass, if not all.
+    Unreadable(String, Option<u64>),
+}
+
 impl Stream {
     /// The hashes that a reader of this key reads.
     pub fn keys_of(&self, key: &[u8]) -> KeyRange {
-        match self.partitions() {
-            Some(partitions) => with_marker(Partition::for_record_key(key, partitions)),
-            None => KeyRange::of_key(key),
+        match self.kind() {
+            StreamKind::Plain => KeyRange::of_key(key),
+            StreamKind::Topic { .. } => KeyRange::ALL,
         }
     }
 }
 
 impl Unpacker {
-    /// `None` unless the reader is to give a topic's records. Leaves the position and the options fit for reading batches.
-    pub fn for_reader(
+    /// For a topic. Checks that the positions cover what is to be read, and leaves the options fit for reading batches.
+    pub async fn for_reader(
         stream: &Stream,
-        from: &mut Position,
+        partitions: u32,
+        mut from: Position,
         options: &mut ReadOptions,
-    ) -> Result<Option<Box<Self>>> {
-        if stream.partitions().is_none() || options.keeps_batches {
-            return Ok(None);
-        }
-        if options.until.clone().is_some_and(|mut until| !take_markers(&mut until).is_empty()) {
+    ) -> Result<(Box<Self>, Unmarked)> {
+        if options.until.clone().is_some_and(|until| !Unmarked::of(until, stream.kind()).1.is_empty()) {
             return Err(Error::Invalid(
                 "a read cannot stop inside a batch of Kafka's records; give it a cut".into(),
             ));
         }
         let key = options.key.take();
-        options.keys = key.as_ref().map_or(options.keys, |key| stream.keys_of(key));
-        Ok(Some(Box::new(Self { key, skips: take_markers(from), ..Self::default() })))
-    }
-
-    fn open(&mut self, event: &StoredEvent) {
-        self.batch = StoredBatch::from_event(event).map(|stored| OpenBatch {
-            partition: stored.partition,
-            passed: (self.skips.remove(&stored.partition))
-                .filter(|next| next.segment == event.segment)
-                .map_or(0, |next| next.offset.0.saturating_sub(event.offset.0)),
-            packed: Some(stored),
-            rest: Records::default(),
-            id: event.id(),
-            commit: event.commit,
-            time: event.time(),
-        });
-    }
-
-    /// A record that cannot be given is not passed over, so the error comes again.
-    fn next(&mut self, allowance: Option<&dyn Allowance>) -> Result<Option<StoredEvent>> {
-        let Some(batch) = &mut self.batch else { return Ok(None) };
-        let EventId { segment, offset } = batch.id;
-        let unreadable =
-            |why: String| Error::Invalid(format!("at offset {offset} of segment {segment}, {why}"));
-        if let Some(StoredBatch { batch: packed, .. }) = &batch.packed {
-            let records = packed.records().map_err(|flaw| unreadable(flaw.to_string()))?;
-            if let Some(allowance) = allowance.filter(|_| packed.is_compressed()) {
-                allowance.allow_unpacked(records.bytes())?;
-            }
-            (batch.rest, batch.packed) = (records, None);
+        topic_key::require_own(&from, key.as_deref())?;
+        if let Some(key) = &key {
+            options.until.iter().try_for_each(|until| topic_key::require_covers(until, key))?;
+            (from, options.keys) = (topic_key::widen(stream, from, key, partitions).await?, KeyRange::ALL);
+        } else {
+            options.require_covered(&from)?;
         }
+        let (from, skips) = Unmarked::of(from, stream.kind());
+        Ok((Box::new(Self { key, skips, ..Self::default() }), from))
+    }
+
+    /// For a reader that has been moved.
+    pub fn restart(&mut self, skips: Skips) {
+        (self.skips, self.batch, self.last_read) = (skips, None, None);
+    }
+
+    /// That of the last record given, unless that was an unplaced event.
+    pub fn partition(&self) -> Option<Partition> {
+        self.batch.as_ref()?.partition
+    }
+
+    fn open(&mut self, event: StoredEvent) {
+        let (id, commit, time) = (event.id(), event.commit, event.time());
+        let (partition, rest) = match StoredBatch::from_event(&event) {
+            Some(stored) => (Some(stored.partition), Rest::Packed(stored.batch)),
+            None => (None, Rest::Unplaced(event)),
+        };
+        let next = partition.and_then(|it| self.skips.remove(&it)).filter(|next| next.segment == id.segment);
+        let passed = next.map_or(0, |next| next.offset.0.saturating_sub(id.offset.0));
+        self.batch = Some(OpenBatch { partition, rest, id, commit, time, passed });
+    }
+
+    fn next(&mut self, allowance: Option<&dyn Allowance>) -> Result<Option<StoredEvent>, Obstacle> {
+        let Some(batch) = &mut self.batch else { return Ok(None) };
+        let is_wanted = |key: &[u8]| self.key.as_ref().is_none_or(|wanted| wanted == key);
+        let unsound = |flaw: anabranch_records::Flaw| Obstacle::Unreadable(flaw.to_string(), None);
         loop {
-            let mut rest = batch.rest.clone();
-            let Some(record) = rest.next().transpose().map_err(|flaw| unreadable(flaw.to_string()))? else {
-                return Ok(None);
+            let mut rest = match &batch.rest {
+                Rest::Records(rest) => rest.clone(),
+                Rest::Packed(packed) => {
+                    let records = packed.records().map_err(unsound)?;
+                    if let Some(allowance) = allowance.filter(|_| packed.is_compressed()) {
+                        allowance.allow_unpacked(records.bytes()).map_err(Obstacle::NoRoom)?;
+                    }
+                    batch.rest = Rest::Records(records);
+                    continue;
+                }
+                Rest::Unplaced(event) => {
+                    let event = is_wanted(event.key()).then(|| event.clone());
+                    (batch.rest, batch.passed) = (Rest::Records(Records::default()), 1);
+                    return Ok(event);
+                }
             };
+            let Some(record) = rest.next().transpose().map_err(unsound)? else { return Ok(None) };
             let (key, index) = (record.key.as_deref().unwrap_or_default(), u64::from(record.offset_delta));
             let encode = || {
                 let headers =
                     Vec::from_iter(record.headers().map(|(name, value)| (name, value.unwrap_or_default())));
                 let time = record.time_in(batch.time);
                 NewEvent { key, payload: record.value.as_deref(), headers: &headers, time }
-                    .encode_copy(&mut self.buffer)
+                    .encode_to_read(&mut self.buffer)
             };
-            let is_wanted = index >= batch.passed && self.key.as_ref().is_none_or(|wanted| wanted == key);
-            let event = is_wanted.then(encode).transpose();
+            let too_large = |error| {
+                let after = (rest.bytes() > 0).then_some(index + 1);
+                Obstacle::Unreadable(format!("a record needs a Kafka client, since {error}"), after)
+            };
             let event =
-                event.map_err(|error| unreadable(format!("a record needs a Kafka client, since {error}")))?;
-            (batch.rest, batch.passed) = (rest, batch.passed.max(index + 1));
+                (index >= batch.passed && is_wanted(key)).then(encode).transpose().map_err(too_large)?;
+            (batch.rest, batch.passed) = (Rest::Records(rest), batch.passed.max(index + 1));
             if let Some(event) = event {
+                let EventId { segment, offset } = batch.id;
                 return Ok(Some(StoredEvent {
                     event,
                     segment,
@@ -130,6 +157,23 @@ impl Unpacker {
                 }));
             }
         }
+    }
+}
+
+impl Obstacle {
+    fn explain(self, reader: &Reader) -> Error {
+        let (why, passed) = match self {
+            Self::NoRoom(error) => return error,
+            Self::Unreadable(why, passed) => (why, passed),
+        };
+        let batch = reader.unpacker.as_ref().and_then(|it| it.batch.as_ref()).expect("it is in a batch");
+        let (EventId { segment, offset }, mut after) =
+            (batch.id, position_within(reader, Some(batch).zip(passed)));
+        crate::position::name_cluster(&mut after, reader.stream.hosts());
+        let after = Token::from(after);
+        Error::Invalid(format!(
+            "at offset {offset} of segment {segment}, {why}. To leave it out, go on from {after}"
+        ))
     }
 }
 
@@ -143,8 +187,8 @@ pub async fn next(reader: &mut Reader, most: usize) -> Result<Option<Vec<StoredE
         if !records.is_empty() {
             return Ok(Some(records));
         }
-        let Some(events) = reader.next(|| ONE).await? else { return Ok(None) };
-        unpacker_of(reader).open(&events[0]);
+        let Some(mut events) = reader.next(|| ONE).await? else { return Ok(None) };
+        unpacker_of(reader).open(events.remove(0));
     }
 }
 
@@ -162,9 +206,9 @@ pub fn take(reader: &mut Reader, most: usize) -> Result<Vec<StoredEvent>> {
                 let mut taken = None;
                 reader.take(ONE, |event| taken = Some(event));
                 let Some(event) = taken else { break };
-                unpacker_of(reader).open(&event);
+                unpacker_of(reader).open(event);
             }
-            Err(error) if records.is_empty() => return Err(error),
+            Err(obstacle) if records.is_empty() => return Err(obstacle.explain(reader)),
             Err(_) => break,
         }
     }
@@ -175,10 +219,8 @@ pub fn take(reader: &mut Reader, most: usize) -> Result<Vec<StoredEvent>> {
 /// Of any reader.
 pub fn position(reader: &Reader) -> Position {
     let batch = reader.unpacker.as_ref().and_then(|unpacker| unpacker.batch.as_ref());
-    position_within(
-        reader,
-        batch.filter(|it| it.packed.is_some() || it.rest.bytes() > 0).map(|it| (it, it.passed)),
-    )
+    let is_finished = |it: &OpenBatch| matches!(&it.rest, Rest::Records(rest) if rest.bytes() == 0);
+    position_within(reader, batch.filter(|it| !is_finished(it)).map(|it| (it, it.passed)))
 }
 
 /// `passed` says how far it is into the batch that it took last, unless it is past that.
@@ -194,19 +236,22 @@ fn position_within(reader: &Reader, passed: Option<(&OpenBatch, u64)>) -> Positi
             .filter(|place| place.range == before.range)
             .for_each(|place| *place = *before),
     }
-    let passed = passed.filter(|(_, count)| *count > 0);
-    if let Some((batch, _)) = passed {
+    let open =
+        passed.filter(|(_, count)| *count > 0).and_then(|(it, count)| Some((it.partition?, it.id, count)));
+    if let Some((partition, id, _)) = open {
         // A marker must be in its place's segment, and a place in a base may be several segments behind the next batch.
-        let own = position
-            .places
-            .iter_mut()
-            .filter(|it| it.is_compacted() && it.range.contains(batch.partition.hash()));
-        own.for_each(|place| *place = place.moved_in_base(batch.id));
+        let own =
+            position.places.iter_mut().filter(|it| it.is_compacted() && it.range.contains(partition.hash()));
+        own.for_each(|place| *place = place.moved_in_base(id));
     }
-    let open = passed
-        .map(|(batch, count)| (batch.partition, EventId { offset: batch.id.offset + count, ..batch.id }));
-    let skips = unpacker.skips.iter().map(|(partition, next)| (*partition, *next));
-    skips.chain(open).for_each(|(partition, next)| add_marker(&mut position, partition, next));
+    let open = open.map(|(partition, id, count)| (partition, EventId { offset: id.offset + count, ..id }));
+    for (partition, next) in unpacker.skips.iter().map(|(partition, next)| (*partition, *next)).chain(open) {
+        if !markers::add(&mut position, partition, next) {
+            let topic = reader.stream.name();
+            tracing::warn!(%topic, %partition, "a boundary beside this partition makes positions repeat part of a batch");
+        }
+    }
+    unpacker.key.iter().for_each(|key| topic_key::narrow(&mut position, key));
     position
 }
 
@@ -222,54 +267,5 @@ pub fn unread(reader: &mut Reader, first: &StoredEvent) -> bool {
     let passed = unpacker.batch.as_ref().filter(is_last_given).map(|it| it.passed - 1);
     let within =
         || Some(position_within(reader, Some(reader.unpacker.as_ref()?.batch.as_ref().zip(passed)?)));
-    let Some(mut before) = whole_read.or_else(within) else {
-        return false;
-    };
-    let unpacker = unpacker_of(reader);
-    (unpacker.skips, unpacker.batch) = (take_markers(&mut before), None);
-    reader.seek(&before);
-    true
-}
-
-/// A partition's hash, and its marker's.
-fn with_marker(partition: Partition) -> KeyRange {
-    let start = partition.keys().start() & !1;
-    KeyRange::new(start, start + 2).expect("there is an even number of hashes")
-}
-
-fn marker_of(partition: Partition) -> KeyRange {
-    let start = partition.keys().start() ^ 1;
-    KeyRange::new(start, start + 1).expect("there is an even number of hashes")
-}
-
-fn add_marker(position: &mut Position, partition: Partition, next: EventId) {
-    let is_before = |place: &Place| place.segment.id == next.segment && place.offset < next.offset;
-    let Some(at) =
-        position.places.iter().position(|it| is_before(it) && it.range.covers(with_marker(partition)))
-    else {
-        return;
-    };
-    let (place, marker) = (position.places[at], marker_of(partition));
-    let beside = |start, end| KeyRange::new(start, end).map(|range| Place { range, ..place });
-    let marked = Place { range: marker, offset: next.offset, ..place };
-    let parts =
-        [beside(place.range.start(), marker.start()), Some(marked), beside(marker.end(), place.range.end())];
-    position.places.splice(at..=at, parts.into_iter().flatten());
-}
-
-fn take_markers(position: &mut Position) -> Skips {
-    let (mut skips, places) = (Skips::new(), &mut position.places);
-    for at in 0..places.len() {
-        let marker = places[at];
-        let partition = Partition::near(anabranch_model::KeyHash(marker.range.start() as u32));
-        let is_own = |it: &&Place| it.range.contains(partition.hash()) && it.segment == marker.segment;
-        let own = places[at.saturating_sub(1)..].iter().take(3).find(is_own).map(|own| own.offset);
-        if let Some(Offset(own)) =
-            own.filter(|own| marker.range == marker_of(partition) && *own < marker.offset)
-        {
-            skips.insert(partition, marker.next_id());
-            places[at].offset = Offset(own);
-        }
-    }
-    skips
+    whole_read.or_else(within).inspect(|before| reader.seek(before)).is_some()
 }

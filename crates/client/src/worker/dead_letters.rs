@@ -103,7 +103,8 @@ impl Worker {
         let headers = Vec::from_iter(own.chain(added.map(|(name, value)| (name, value.as_bytes()))));
         let payload = (!event.is_tombstone()).then(|| event.payload());
         let letter = NewEvent { key: event.key(), payload, headers: &headers, time: event.time() };
-        let letter = letter.encode_copy(&mut self.scratch).unwrap_or_else(|_| event.event.clone());
+        let letter = letter.encode_copy(&mut self.scratch).ok().filter(|it| stream.require_fits(it).is_ok());
+        let letter = letter.unwrap_or_else(|| event.event.clone());
         self.write_event(stream, &letter).await
     }
 

@@ -18,6 +18,7 @@ impl Leader {
             return Ok(None);
         }
         let (containers, state) = (self.containers_for_new_segments(Some(stream)), self.journal.state());
+        state.streams.get(stream)?.require_room_for_markers(ranges)?;
         let successors =
             self.hosts.spread.place(ranges, &state.streams.get(stream)?.latest.segments, &containers)?;
         self.require_room_for_successors(stream, &successors)?;

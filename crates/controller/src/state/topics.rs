@@ -7,8 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::{
-    ClusterId, Error, EventId, GapCause, IdGap, Offset, OffsetGap, Position, Result, StreamId, Timestamp,
+    ClusterId, Error, EventId, GapCause, IdGap, KeyHash, KeyRange, Offset, OffsetGap, Position, Result,
+    StreamId, Timestamp,
 };
+use anabranch_records::Partition;
 use anabranch_wire::calls::control::{
     CreateStream, ExpireTopic, Restarts, TopicChange, TopicDescription, TopicSettings,
 };
@@ -120,6 +122,21 @@ fn configure(configs: &mut BTreeMap<String, String>, changes: &BTreeMap<String, 
 impl Stream {
     pub fn partitions(&self) -> Option<u32> {
         self.topic.as_ref().map(Topic::partitions)
+    }
+
+    /// A native reader's position inside a batch needs its partition's hash and the one beside that in one segment.
+    pub fn require_room_for_markers(&self, segments: &[KeyRange]) -> Result<()> {
+        for start in segments.iter().map(|keys| keys.start()) {
+            let partition = Partition::near(KeyHash(start as u32));
+            if Some(partition.index()) < self.partitions()
+                && start == partition.keys_with_marker().start() + 1
+            {
+                return Err(Error::Invalid(format!(
+                    "a boundary at {start:x} would part the two hashes of partition {partition}; move it by one"
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn require_topic(&self) -> Result<&Topic> {

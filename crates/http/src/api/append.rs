@@ -156,6 +156,7 @@ impl Batch {
     }
 
     async fn write(&self, target: &Target, stream: &Stream) -> Answer {
+        self.events.iter().try_for_each(|(_, event)| stream.require_fits(event))?;
         let mut acks = Vec::new();
         let skipped = if let Some((name, generation)) = &self.writer {
             let (first, last) = (self.events[0].0, self.events[self.events.len() - 1].0);
@@ -163,6 +164,9 @@ impl Batch {
             let skipped_before = writer.counts().skipped;
             for (sequence, event) in &self.events {
                 acks.push(writer.write_event(*sequence, event.clone()).await);
+                if acks.last().is_some_and(Result::is_err) {
+                    break;
+                }
             }
             outcome(acks, || writer.counts().skipped - skipped_before).await?;
             writer.flush().await?;
@@ -177,6 +181,9 @@ impl Batch {
             let mut writer = stream.writer();
             for (_, event) in &self.events {
                 acks.push(writer.write_event(event.clone()).await);
+                if acks.last().is_some_and(Result::is_err) {
+                    break;
+                }
             }
             outcome(acks, || 0).await?;
             0

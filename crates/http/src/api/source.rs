@@ -15,7 +15,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use anabranch_client::{
-    Allowance, Event, Position, ReadOptions, Reader, Result, Start, StoredEvent, Stream, find_last,
+    Allowance, Position, ReadOptions, Reader, Result, Start, StoredEvent, Stream, find_last,
 };
 use anabranch_platform::Env;
 use parking_lot::Mutex;
@@ -143,7 +143,7 @@ impl Source {
     ) -> Result<Self> {
         let copy = |found: StoredEvent| {
             allowance.charge_for_copy(found.encoded().len())?;
-            Ok(StoredEvent { event: Event::split_from(&mut found.encoded().to_vec().into())?, ..found })
+            Ok(StoredEvent { event: found.detached(), ..found })
         };
         let (last, reader) = find_last(&stream, &options, Some(allowance.clone()), copy).await?;
         let (is_at_head, needs_cut) = (false, false);

@@ -37,13 +37,13 @@ fn kept(records: &[(i64, &str)]) -> Vec<Kept> {
 }
 
 impl Site {
-    async fn compact(&self, keep_tombstones: Duration) -> Vec<Arc<Process>> {
+    pub async fn compact(&self, keep_tombstones: Duration) -> Vec<Arc<Process>> {
         self.topic.set_compaction(Some(Compaction { keep_tombstones })).await.unwrap();
         add_compactors(&self.rig, "compactor", 1000)
     }
 
     /// Waits until a pass has covered all that has been written, and then makes every listener forget what it has read.
-    async fn await_pass(&self) {
+    pub async fn await_pass(&self) {
         self.await_pass_with_caches().await;
         for host in self.rig.deployment.hosts() {
             host.crash();

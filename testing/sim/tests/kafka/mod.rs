@@ -11,6 +11,7 @@ mod limits;
 mod losses;
 mod made_again;
 mod native;
+mod native_reads;
 mod offsets;
 mod producers;
 mod retention;
