@@ -169,6 +169,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "A stream cannot be compacted, so it grows. `anabranch status` says which, and why."
+      - alert: AnabranchTopicOverLimit
+        expr: anabranch_problems{cause="over_limit"} > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A topic's retention frees no room, so it grows. `anabranch status` says which, and why."
       - alert: AnabranchObjectsHeld
         expr: sum(anabranch_held_bytes) > 0
         for: 10m

@@ -204,6 +204,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [kafka-producers](kafka-producers.md): who is forgotten when memory is short, and how a forgotten producer goes on without losing its order.
 - [kafka-gaps](kafka-gaps.md): where a topic's offsets go on after a restore or an accepted loss, and what clients are shown of the gap.
 - [native-clients-and-topics](native-clients-and-topics.md): types that keep wrong values out of a topic, and reads of one key in any partition.
+- [topics-settings](topics-settings.md): keeping at least what Kafka would, under a limit of bytes and under compaction.
 - [kafka-speed](kafka-speed.md): the listener's first figures beside Kafka, and why its one thread makes writes wait.
 - [testing-kafka](testing-kafka.md): independent tests of groups, transactions, offsets, rights and compacted topics, and the runs of the outside suites.
 - [subsets](subsets.md): each stage's output on its own share of a large cluster's hosts, and what the leader still pays.

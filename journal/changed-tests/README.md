@@ -10,6 +10,8 @@ Changes since release 0.2.0 have their verdicts in their own files: [absent-serv
 
 [weakened-before-0.2.0](weakened-before-0.2.0.md) judges the tests and promises that were eased before that release, and says what must be put back. Where a verdict below differs, that file has the later one.
 
+[topics-settings](topics-settings.md) has changes that await a check.
+
 ## Tests
 
 | test | change | verdict |

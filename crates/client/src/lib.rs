@@ -94,7 +94,7 @@ pub use worker::{
 pub use writer::{Ack, NamedWriter, WriteCounts, Writer};
 #[doc(hidden)]
 pub use {
-    anabranch_wire::calls::control::Restarts,
+    anabranch_wire::calls::control::{KafkaUse, Restarts},
     anabranch_wire::calls::events::{ChainEnd, Mark},
     append::{Chain, ChainedEvent, ChainedTransaction, Closed},
     offset_gaps::KnownOffsets,

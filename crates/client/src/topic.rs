@@ -3,13 +3,16 @@
 //! A topic's events are batches of records. Writers and readers hide that, so each event that an application writes or
 //! reads is one record.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{Address, Error, KeyRange, Position, Result, StreamMap, StreamName, StreamSettings};
+use anabranch_model::{
+    Address, Error, EventId, KeyRange, Position, Result, StreamMap, StreamName, StreamSettings,
+};
 use anabranch_wire::calls::control::{
-    ChangeTopic, CreateStream, ExpireTopic, OpenStream, OpenTopic, TopicChange, TopicDescription,
-    TopicSettings,
+    ChangeTopic, CreateStream, ExpireTopic, NewRequestId, OpenStream, OpenTopic, TopicChange,
+    TopicDescription, TopicSettings,
 };
 use anabranch_wire::calls::events::{CallListener, GetKafkaAddress};
 use bytes::Bytes;
@@ -112,9 +115,23 @@ impl Stream {
     /// For a Kafka listener.
     #[doc(hidden)]
     pub async fn change_topic(&self, change: TopicChange) -> Result<()> {
+        if let TopicChange::Reconfigure { .. } = change {
+            // If it is superseded, it must be worked out again.
+            let request_id = self.hosts().query(&NewRequestId).await?;
+            return self
+                .hosts()
+                .change_as_given(&ChangeTopic { request_id, stream: self.id(), change })
+                .await;
+        }
         self.hosts()
             .change(|request_id| ChangeTopic { request_id, stream: self.id(), change: change.clone() })
             .await
+    }
+
+    /// See [`TopicDescription::first_ids`].
+    pub(crate) async fn first_ids(&self) -> Result<BTreeMap<u32, EventId>> {
+        let topic = self.hosts().query(&OpenTopic { name: self.name().clone(), lists_cuts: false }).await?;
+        self.0.map_cache.require_same(topic.map.stream).map(|()| topic.first_ids)
     }
 
     /// A group shares out keys and keeps state by their hashes, which do not say where a topic's records are.

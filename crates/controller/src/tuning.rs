@@ -173,6 +173,9 @@ pub const LOSS_CHECK_TIMEOUT: Duration = Duration::from_secs(12);
 /// A new limit of age needs no force if it leaves a stopped group this long to come back for its unread events.
 pub const STOPPED_GROUP_GRACE: Duration = Duration::from_secs(30 * 24 * 3600);
 
+/// Listeners look at each topic's retention every ten seconds, but may have much to count.
+pub const RETENTION_OVERDUE_AFTER: Duration = Duration::from_secs(120);
+
 /// How long a controller sets aside a call or a job that made it panic. Each further try may cost a change of leader, but
 /// the state that met the bug may be gone by then.
 pub const QUARANTINE_TIME: Duration = Duration::from_secs(600);

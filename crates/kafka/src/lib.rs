@@ -41,6 +41,7 @@ mod places;
 mod request;
 mod retention;
 mod sasl;
+mod size_limit;
 mod topics;
 mod transactions;
 mod tuning;

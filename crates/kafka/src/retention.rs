@@ -16,6 +16,7 @@ use anabranch_wire::calls::control::OpenTopic;
 
 use crate::broker::Broker;
 use crate::failure::{Failure, Outcome};
+use crate::size_limit::Sizes;
 use crate::tuning::{RETENTION_BUFFER_BYTES, RETENTION_PATIENCE};
 
 pub async fn run(broker: Arc<Broker>) {
@@ -26,7 +27,7 @@ pub async fn run(broker: Arc<Broker>) {
         topics.retain(|it| it.partitions.is_some() && it.compaction.is_none());
         let mut earlier = std::mem::take(&mut tried);
         for name in topics.into_iter().map(|topic| topic.name) {
-            let last = earlier.remove(&name).unwrap_or_default();
+            let last: (Obstacle, Sizes) = earlier.remove(&name).unwrap_or_default();
             if let Err(failure) = expire(&broker, &name, tried.entry(name.clone()).or_insert(last)).await {
                 broker.env.count("kafka_retention_failed");
                 tracing::warn!(topic = %name, ?failure, "cannot count a topic's expired records, so they stay");
@@ -38,13 +39,22 @@ pub async fn run(broker: Arc<Broker>) {
 /// The first cut that has been found to have records before it that are not deleted, and the offsets there.
 type Obstacle = Option<(Position, Vec<i64>)>;
 
-async fn expire(broker: &Broker, name: &StreamName, obstacle: &mut Obstacle) -> Outcome<()> {
+async fn expire(
+    broker: &Broker,
+    name: &StreamName,
+    (obstacle, sizes): &mut (Obstacle, Sizes),
+) -> Outcome<()> {
     let brokers = broker.brokers.fresh().await?;
     if brokers.chosen_for(name.as_str().as_bytes()).id != brokers.own {
         return Ok(());
     }
-    let (stream, topic) =
+    let (stream, mut topic) =
         broker.client.open_topic(OpenTopic { name: name.clone(), lists_cuts: true }).await?;
+    match sizes.expired(&broker.env, &stream, &topic).await {
+        Ok(cut) => topic.expired = cut.or(topic.expired),
+        // The limit of age needs no sizes.
+        Err(failure) => topic.expired = Some(topic.expired.ok_or(failure)?),
+    }
     let is_deleted =
         |offsets: &[i64]| offsets.iter().zip(&topic.first_offsets).all(|(offset, first)| offset <= first);
     let mut reached = (topic.head.clone(), topic.head_offsets.clone());

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anabranch_client::{Client, Stream, TopicDescription};
-use anabranch_model::{Error, Place, Result, Right, StreamName, StreamSettings};
+use anabranch_client::{Client, KafkaUse, Stream, TopicChange, TopicDescription};
+use anabranch_model::{Error, Level, Place, Result, Right, StreamName, StreamSettings};
 use anabranch_platform::Env;
 use anabranch_records::{COORDINATORS_STREAM, Partition};
 use futures::FutureExt;
@@ -22,6 +22,8 @@ use crate::tuning::{IDLE_PARTITION_TIMEOUT, STALE_TOPIC_PATIENCE, TOPIC_STALE_AF
 pub struct Topic {
     pub stream: Stream,
     pub description: TopicDescription,
+    /// The most that the controller knows of its use, or is being told.
+    noted_use: Mutex<KafkaUse>,
 }
 
 impl Topic {
@@ -74,7 +76,21 @@ impl Topics {
     /// For reading or writing its records.
     pub async fn recent_for(&self, caller: &Caller, right: Right, name: &str) -> Outcome<Arc<Topic>> {
         caller.require(right, name)?;
-        self.recent(name).await
+        let kafka_use = if right == Right::Read { KafkaUse::Read } else { KafkaUse::None };
+        self.recent(name).await.inspect(|topic| self.note_use(topic, kafka_use))
+    }
+
+    /// Tells the controller in the background, so that no consumer waits for it. If that fails, the next view of the topic
+    /// tries again.
+    pub fn note_use(&self, topic: &Topic, kafka_use: KafkaUse) {
+        let mut noted = topic.noted_use.lock();
+        if *noted < kafka_use && self.env.level().is_at_least(Level(4)) {
+            *noted = kafka_use;
+            let stream = topic.stream.clone();
+            self.env
+                .spawn(async move { stream.change_topic(TopicChange::NoteUse(kafka_use)).await.ok() })
+                .detach();
+        }
     }
 
     /// For describing it.
@@ -128,7 +144,7 @@ impl Topics {
         partitions: u32,
         configs: &Configs,
     ) -> Outcome<()> {
-        let (retention, topic) = configs.to_settings(partitions);
+        let (retention, topic) = configs.to_settings(partitions, None, self.env.level().get())?;
         let (name, settings) = (parse_name(name)?, StreamSettings { retention, ..Default::default() });
         client.create_topic_with(name.as_str(), partitions, None, settings, topic).await?;
         self.forget(&name);
@@ -147,7 +163,11 @@ impl Topics {
 }
 
 async fn open(client: Client, name: StreamName) -> Result<Topic> {
-    client.topic(name.as_str()).await.map(|(stream, description)| Topic { stream, description })
+    client.topic(name.as_str()).await.map(|(stream, description)| Topic {
+        noted_use: description.kafka_use.into(),
+        stream,
+        description,
+    })
 }
 
 fn not_opened(error: Error) -> Failure {

@@ -125,6 +125,8 @@ pub const MEMORY_BYTES_PER_PRODUCER: usize = 200;
 
 /// Retention gives up on a topic, for this round, if it cannot be read for so long.
 pub const RETENTION_PATIENCE: Duration = Duration::from_secs(30);
+/// A partition's size is known to within this part of its limit.
+pub const RUNS_PER_SIZE_LIMIT: u64 = 32;
 pub const RETENTION_BUFFER_BYTES: u32 = 8 << 20;
 
 /// Of the coordinators' log when it is made. So many hosts can share the coordinators' work, until it is scaled.

@@ -31,7 +31,16 @@ static RELEASE_0_3: LazyLock<Translator> = LazyLock::new(|| {
 
 /// These serve the clients of 0.3.0 too.
 fn since_0_4(changes: Changes) -> Changes {
-    changes.added("TopicDescription", "gaps").dispensable("TopicDescription", "gaps")
+    changes
+        .added("TopicDescription", "gaps")
+        .dispensable("TopicDescription", "gaps")
+        .added("TopicDescription", "kafka_use")
+        .dispensable("TopicDescription", "kafka_use")
+        .added("TopicDescription", "first_ids")
+        .dispensable("TopicDescription", "first_ids")
+        .added("TopicDescription", "oversize_cuts")
+        .dispensable("TopicDescription", "oversize_cuts")
+        .reverted("Cause", "over_limit", |()| Some(Cause::CannotDelete))
 }
 
 /// The nodes of release 0.3.0 never run beside this build's, so the services that only nodes call need no rules.

@@ -6,6 +6,8 @@
 //! A stage of release 0.4.0 stores most of its output in a topic as it is, in no batch. Such an *unplaced* event has no
 //! offset, so Kafka's consumers cannot get it. It is given here like any record.
 
+use std::collections::BTreeMap;
+
 use anabranch_model::{CommitNumber, Error, EventId, KeyRange, NewEvent, Position, Result, Timestamp, Token};
 use anabranch_records::{Batch, Partition, Records, StoredBatch};
 use bytes::BytesMut;
@@ -23,6 +25,8 @@ pub struct Unpacker {
     /// Only the records with this key are given.
     key: Option<Vec<u8>>,
     skips: Skips,
+    /// By partition: the records with lower ids had been deleted when the reader was opened.
+    first_ids: BTreeMap<u32, EventId>,
     /// The last that the reader has taken.
     batch: Option<OpenBatch>,
     /// The first record of the last read that may have had several, and the position before it.
@@ -86,7 +90,8 @@ impl Unpacker {
             options.require_covered(&from)?;
         }
         let (from, skips) = Unmarked::of(from, stream.kind());
-        Ok((Box::new(Self { key, skips, ..Self::default() }), from))
+        let first_ids = stream.first_ids().await?;
+        Ok((Box::new(Self { key, skips, first_ids, ..Self::default() }), from))
     }
 
     /// For a reader that has been moved.
@@ -101,12 +106,20 @@ impl Unpacker {
 
     fn open(&mut self, event: StoredEvent) {
         let (id, commit, time) = (event.id(), event.commit, event.time());
-        let (partition, rest) = match StoredBatch::from_event(&event) {
+        let (partition, mut rest) = match StoredBatch::from_event(&event) {
             Some(stored) => (Some(stored.partition), Rest::Packed(stored.batch)),
             None => (None, Rest::Unplaced(event)),
         };
         let next = partition.and_then(|it| self.skips.remove(&it)).filter(|next| next.segment == id.segment);
-        let passed = next.map_or(0, |next| next.offset.0.saturating_sub(id.offset.0));
+        let first = partition.and_then(|it| self.first_ids.get(&it.index()).copied());
+        let passed = match next.max(first).filter(|next| id < *next) {
+            None => 0,
+            Some(next) if next.segment == id.segment => next.offset - id.offset,
+            Some(_) => u64::MAX,
+        };
+        if matches!(&rest, Rest::Packed(batch) if passed >= batch.offsets() as u64) {
+            rest = Rest::Records(Records::default());
+        }
         self.batch = Some(OpenBatch { partition, rest, id, commit, time, passed });
     }
 

@@ -21,12 +21,13 @@ pub(super) fn schedule(leader: &mut Leader) {
         leader.propose(record);
     }
     let streams = &leader.journal.state().streams;
-    // One that is stuck must not hold up the owner's other streams.
+    // One that is stuck, or that waits by design, must not hold up the owner's other streams.
     leader.overdrafts.retain(|_, &mut base| {
         let stream = streams.get(base).ok().and_then(|it| streams.get(it.base_of?).ok());
         stream.is_some_and(|it| {
             let bytes = || it.compacted.base_bytes();
             it.compacted.new_base() == Some(base)
+                && it.pass_delay().most.is_zero()
                 && leader.stuck_passes.problem(it, bytes, leader.uptime).is_none()
         })
     });

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_ledger::SpaceClass;
 use anabranch_model::StreamId;
+use anabranch_wire::calls::control::TopicChange;
 use anabranch_wire::encryption::MasterKey;
 
 use super::backlog::Job;
@@ -192,6 +193,9 @@ impl Leader {
         let may_free_storage = match record {
             Record::ConfigureStream(id, settings) => {
                 self.state().streams.get(*id).is_ok_and(|it| it.is_limited_further_by(settings.retention))
+            }
+            Record::ChangeTopic(id, TopicChange::Reconfigure { to, .. }) => {
+                self.state().streams.get(*id).is_ok_and(|it| it.is_limited_further_by(to.0))
             }
             Record::DeleteGroup(_) => self.journal.is_full(),
             _ => false,

@@ -44,7 +44,10 @@ impl Leader {
         let streams = &self.state().streams;
         let stuck = streams.iter().filter_map(|stream| {
             let bytes = || streams.kept_bytes(stream, |segment| self.hosts.meter.length(segment, streams));
-            let problem = self.stuck_passes.problem(stream, bytes, self.uptime);
+            let problem = self.stuck_passes.problem(stream, bytes, self.uptime).or_else(|| {
+                let why = streams.why_over_limit(stream, bytes, self.uptime)?;
+                Some(Cause::OverLimit.of(format_args!("topic {}", stream.name), why))
+            });
             problem.filter(|_| self.shows(|rules| rules.sees(&stream.name)))
         });
         stuck.chain(group_problems::find(self)).collect()

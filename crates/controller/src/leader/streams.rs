@@ -137,11 +137,22 @@ impl Leader {
 
     pub(super) fn change_topic(&mut self, Inbound { request, responder, .. }: Inbound<ChangeTopic>) {
         let ChangeTopic { request_id, stream, change } = request;
-        // First offsets only rise, so no request for that undoes another.
-        let part = matches!(change, TopicChange::Configure(_)).then_some(StreamPart::Settings);
+        let (part, is_new) = match change {
+            TopicChange::Configure(_) => (Some(StreamPart::Settings), false),
+            TopicChange::Reconfigure { .. } => (Some(StreamPart::Settings), true),
+            // These only raise something, so none undoes another.
+            TopicChange::DeleteRecords(_) => (None, false),
+            TopicChange::AddGaps(_) | TopicChange::DeleteRecordsBefore(_) | TopicChange::NoteUse(_) => {
+                (None, true)
+            }
+        };
         let admit = |leader: &mut Self| {
-            if let TopicChange::AddGaps(_) = change {
-                leader.context.env.level().require(Level(4), "accepting a loss in a topic")?;
+            if is_new {
+                leader
+                    .context
+                    .env
+                    .level()
+                    .require(Level(4), "accepting a loss in a topic, or that change of one")?;
             }
             leader.state().admit_change_topic(stream, change)
         };
@@ -240,7 +251,8 @@ impl Leader {
     pub(super) fn get_compaction_work(&mut self, call: Inbound<GetCompactionWork>) {
         self.stuck_passes.note(call.request.failures, &self.journal.state().streams);
         let patience = self.context.settings.retention_patience;
-        let work = self.state().compaction_work(&call.request.host, self.uptime, patience);
+        let length = |segment| self.hosts.meter.length(segment, &self.state().streams);
+        let work = self.state().compaction_work(&call.request.host, length, self.uptime, patience);
         self.journal.answer(call.responder, Ok(work));
     }
 

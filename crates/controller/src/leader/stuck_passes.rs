@@ -65,7 +65,9 @@ impl StuckPasses {
         let since = stream.compacted.unfinished_since()?;
         Some(match self.failures.get(&stream.id()).filter(|(noted, _)| *noted == since) {
             Some((_, failure)) => &failure.reason,
-            None if now.since(since) > CompactionPace::overdue_after(bytes(), stream.containers.len()) => {
+            None if now.since(since).saturating_sub(stream.pass_delay().most)
+                > CompactionPace::overdue_after(bytes(), stream.containers.len()) =>
+            {
                 "a host has not done its part of the pass"
             }
             None => return None,

@@ -5,7 +5,7 @@
 //! lies before the head is then truncated and forgotten as it is under retention.
 //!
 //! A group's position means a place in the base as soon as there is one. So a pass's parts are given out only once every
-//! group has passed its cut, or has had its time to.
+//! group has passed its cut, or has had its time to. A topic's pass also waits [as Kafka's would](super::topic_settings).
 //!
 //! A tombstone is in at least one base, without its key's values. It goes in a later pass, once it is old enough, its own
 //! time has come, and every group has passed it.
@@ -287,7 +287,13 @@ impl State {
     }
 
     /// A part is written where its segment is, so that its events cross no network on their way to be compacted.
-    pub fn compaction_work(&self, host: &NodeName, now: Uptime, patience: Duration) -> CompactionWork {
+    pub fn compaction_work(
+        &self,
+        host: &NodeName,
+        length: impl Fn(SegmentId) -> Offset,
+        now: Uptime,
+        patience: Duration,
+    ) -> CompactionWork {
         let is_here = |place: &Place| self.placement.seats[&place.segment.container].host == *host;
         let of_stream = |stream: &Stream| {
             let pass = stream.compacted.pass.as_ref()?;
@@ -297,6 +303,12 @@ impl State {
             let mut places = places.filter(|(place, done)| done.is_none() && is_here(place)).peekable();
             places.peek()?;
             if now.since(pass.opening.at) < patience && !self.have_groups_passed(stream.id(), cut) {
+                return None;
+            }
+            let cut_bytes = pass.opening.bytes_before(pass.cut.as_ref()?);
+            let since_cut = || self.streams.written_bytes(stream, &length).saturating_sub(cut_bytes);
+            let has_new_events = cut_bytes > stream.retained.head_bytes();
+            if has_new_events && !stream.pass_delay().is_over(now.since(pass.opening.at), since_cut) {
                 return None;
             }
             let head = self.streams.uncompacted_head(stream).places;

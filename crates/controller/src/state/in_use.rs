@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anabranch_model::{Error, GroupName, KeyRange, Position, Retention, StreamId};
+use anabranch_records::COORDINATORS_STREAM;
+use anabranch_wire::calls::control::KafkaUse;
 
 use super::compaction::CompactionStep;
 use super::lag::Unread;
@@ -62,6 +64,25 @@ impl Losses {
     }
 }
 
+fn require_unused_by_kafka(stream: &Stream) -> Result<(), Objection> {
+    if stream.name.as_str() == COORDINATORS_STREAM {
+        let loss =
+            format!("{} has the offsets of all Kafka's groups, and their transactional ids", stream.name);
+        return Err(Objection::Refusal(Error::InUse(loss)));
+    }
+    require_no_kafka_commits(stream)
+}
+
+/// Only listeners know how far Kafka's groups have read, so any of them counts as behind.
+fn require_no_kafka_commits(stream: &Stream) -> Result<(), Objection> {
+    if stream.kafka_use() == KafkaUse::Committed {
+        let loss =
+            format!("Kafka's groups have committed offsets in {}, and may have records to read", stream.name);
+        return Err(Objection::Refusal(Error::InUse(loss)));
+    }
+    Ok(())
+}
+
 impl State {
     /// For a record that has been admitted. A group may lose what a request asks for by that group's name, or by its
     /// owner's. `tail` is the cut that an earlier [`Objection::NeedsTail`] asked for.
@@ -82,16 +103,21 @@ impl State {
                 if lowered == Retention::default() {
                     return Ok(());
                 }
+                require_unused_by_kafka(stream(id)?)?;
                 self.losses_of_events(stream(id)?, Tightening::Retention(lowered), tail, now)?
                     .require_none(Error::InUse)
             }
             Record::Compaction(id, CompactionStep::Set(Some(_)))
                 if stream(id)?.compacted.setting.is_none() =>
             {
+                require_no_kafka_commits(stream(id)?)?;
                 self.losses_of_events(stream(id)?, Tightening::Compaction, tail, now)?
                     .require_none(Error::InUse)
             }
-            Record::DeleteStream(_) => self.losses_by(self.removal(record), tail)?.require_none(Error::InUse),
+            Record::DeleteStream(id) => {
+                require_unused_by_kafka(stream(id)?)?;
+                self.losses_by(self.removal(record), tail)?.require_none(Error::InUse)
+            }
             // These requests cannot be forced.
             _ => self.losses_by(self.removal(record), tail)?.require_none(|losses| {
                 Error::Invalid(format!(

@@ -24,6 +24,8 @@ static RELEASE_0_4: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<State>("State")
         .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
         .added("Topic", "gaps")
+        .added("Topic", "first_ids")
+        .added("Topic", "kafka_use")
         .build_reversible(OLDEST_LEVEL)
 });
 

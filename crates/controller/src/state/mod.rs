@@ -44,6 +44,7 @@ mod stream_index;
 mod streams;
 #[cfg(test)]
 pub mod tests;
+mod topic_settings;
 mod topics;
 mod transactions;
 mod unmerged;

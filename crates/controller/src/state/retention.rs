@@ -17,6 +17,7 @@ use super::accounts::bytes_of;
 use super::position::{MAX_STEPS, Spot, spots_of, spots_within, to_spots};
 use super::topics::Topic;
 use super::{Record, State, Stream, Streams, Uptime};
+use crate::tuning::RETENTION_OVERDUE_AFTER;
 
 /// A stream of very many segments keeps fewer milestones, so that they have no more offsets than this.
 const MAX_MILESTONE_OFFSETS: usize = 512 << 10;
@@ -113,9 +114,13 @@ impl Milestone {
     }
 
     pub(super) fn advanced_to(self, position: &Position, at: Uptime) -> Self {
-        let offsets: Vec<_> = position.places.iter().map(|place| place.offset).collect();
-        let bytes = self.bytes + offsets.iter().map(|offset| offset.0).sum::<u64>();
-        Self { at, epoch: self.epoch, offsets, bytes, latest: None }
+        let offsets = position.places.iter().map(|place| place.offset).collect();
+        Self { at, epoch: self.epoch, offsets, bytes: self.bytes_before(position), latest: None }
+    }
+
+    /// All that the stream ever took before a position in this opening's segments.
+    pub(super) fn bytes_before(&self, position: &Position) -> u64 {
+        self.bytes + position.places.iter().map(|place| place.offset.0).sum::<u64>()
     }
 
     /// It leaves out `latest`, since release 0.2.0's milestones were charged without that.
@@ -233,13 +238,57 @@ impl Streams {
     pub(super) fn expired_cuts(
         &self,
         stream: &Stream,
+        limits: Retention,
         now: Uptime,
     ) -> impl Iterator<Item = (usize, Position)> {
         let retained = &stream.retained;
-        let expired = if retained.truncated { retained.expired(stream.settings.retention, now) } else { 0 };
+        let expired = if retained.truncated { retained.expired(limits, now) } else { 0 };
         (0..expired)
             .rev()
             .map(move |index| (index + 1, self.position_of(stream, &retained.milestones[index])))
+    }
+
+    /// The first, the second, the fourth and so on, and the last, of the cuts that only a topic's limit of bytes lets go.
+    pub(super) fn oversize_cuts(&self, stream: &Stream, now: Uptime) -> Vec<Position> {
+        let retained = &stream.retained;
+        let [certain, possible] =
+            [stream.limits_of_the_whole(), stream.applied_limits()].map(|it| retained.expired(it, now));
+        let counts = (certain + 1..=possible)
+            .filter(|count| (count - certain).is_power_of_two() || *count == possible);
+        let counts = counts.filter(|_| retained.truncated);
+        counts.map(|count| self.position_of(stream, &retained.milestones[count - 1])).collect()
+    }
+
+    /// Why a topic has long held more than its limits allow, if it has. `kept_bytes` gives what it holds.
+    pub fn why_over_limit(
+        &self,
+        stream: &Stream,
+        kept_bytes: impl FnOnce() -> u64,
+        now: Uptime,
+    ) -> Option<String> {
+        let Retained { head, milestones, .. } = &stream.topic.as_ref().map(|_| &stream.retained)?;
+        let overdue = |it: &&Milestone| now.since(it.at).checked_sub(RETENTION_OVERDUE_AFTER);
+        if stream
+            .settings
+            .retention
+            .age
+            .is_some_and(|age| milestones.front().as_ref().and_then(overdue) >= Some(age))
+        {
+            return Some(
+                "has records past its limit of age, since no host's Kafka listener has counted them".into(),
+            );
+        }
+        let (limit, why) = stream.asked_bytes()?;
+        let held = match stream.compacted.is_in_use() {
+            true => kept_bytes(),
+            false => {
+                let settled = milestones.iter().rfind(|it| overdue(it).is_some())?;
+                // One cut's worth is always over the limit, unless the limit cannot take even that.
+                settled.bytes
+                    - if stream.applied_limits().bytes.is_some() { milestones[0].bytes } else { head.bytes }
+            }
+        };
+        (held / 2 > limit).then(|| format!("holds over twice its limit of {limit} bytes, since {why}"))
     }
 
     /// The first, the second, the fourth and so on of the cuts that the head could move to, if all before them were deleted.

@@ -12,7 +12,7 @@ use anabranch_model::{
 };
 use anabranch_records::Partition;
 use anabranch_wire::calls::control::{
-    CreateStream, ExpireTopic, Restarts, TopicChange, TopicDescription, TopicSettings,
+    CreateStream, ExpireTopic, KafkaUse, Restarts, TopicChange, TopicDescription, TopicSettings,
 };
 use anabranch_wire::calls::events::MAX_CHAINS;
 use serde::{Deserialize, Serialize};
@@ -33,9 +33,12 @@ pub struct Topic {
     head_offsets: Vec<i64>,
     restarts: Restarts,
     gaps: Vec<OffsetGap>,
-    configs: BTreeMap<String, String>,
+    pub(super) configs: BTreeMap<String, String>,
     /// The partitions in which records past the head have been deleted, each with its first offset.
     deleted_before: BTreeMap<u32, i64>,
+    /// See [`TopicDescription::first_ids`].
+    first_ids: BTreeMap<u32, EventId>,
+    pub(super) kafka_use: KafkaUse,
 }
 
 impl Topic {
@@ -48,6 +51,8 @@ impl Topic {
             gaps: Vec::new(),
             configs,
             deleted_before,
+            first_ids: BTreeMap::new(),
+            kafka_use: KafkaUse::None,
         }
     }
 
@@ -55,6 +60,7 @@ impl Topic {
     pub(super) fn bytes(&self) -> u64 {
         (size_of_val(&self.head_offsets[..]) + size_of_val(&self.gaps[..])) as u64
             + bytes_of(&(&self.configs, &self.deleted_before))
+            + self.first_ids.iter().map(|it| bytes_of(&it)).sum::<u64>()
     }
 
     pub(super) fn has_deleted_records(&self) -> bool {
@@ -110,7 +116,7 @@ pub(super) fn require_valid_topic(request: &CreateStream) -> Result<()> {
     }
 }
 
-fn require_few(configs: &BTreeMap<String, String>) -> Result<()> {
+pub(super) fn require_few(configs: &BTreeMap<String, String>) -> Result<()> {
     Error::require_size("a topic's configuration", bytes_of(configs) as usize, MAX_CONFIGS_BYTES as usize)
 }
 
@@ -165,13 +171,20 @@ impl State {
             retention: stream.settings.retention,
             head: self.streams.head(stream),
             head_offsets: topic.head_offsets.clone(),
-            expired: self.streams.expired_cuts(stream, now).next().map(|(_, cut)| cut),
+            expired: self
+                .streams
+                .expired_cuts(stream, stream.limits_of_the_whole(), now)
+                .next()
+                .map(|(_, cut)| cut),
             restarts: topic.restarts.clone(),
             gaps: topic.gaps.clone(),
             settings: TopicSettings { configs: topic.configs.clone(), compaction: stream.compacted.setting },
             first_offsets: (0..topic.partitions()).filter_map(|it| topic.first_offset(it)).collect(),
             cuts: cuts.map(|(_, cut)| cut).collect(),
             is_being_cut: !stream.cuts_under_way.is_empty(),
+            kafka_use: topic.kafka_use,
+            first_ids: topic.first_ids.clone(),
+            oversize_cuts: if lists_cuts { self.streams.oversize_cuts(stream, now) } else { Vec::new() },
         }))
     }
 
@@ -186,7 +199,8 @@ impl State {
         let is_deleted =
             (0..).zip(&offsets).all(|(partition, offset)| Some(*offset) <= topic.first_offset(partition));
         let deleted = self.streams.spaced_cuts(stream).filter(|_| is_deleted);
-        let Some((milestones, _)) = self.streams.expired_cuts(stream, now).chain(deleted).find(is_same)
+        let Some((milestones, _)) =
+            self.streams.expired_cuts(stream, stream.applied_limits(), now).chain(deleted).find(is_same)
         else {
             return Ok(None);
         };
@@ -202,6 +216,7 @@ impl State {
     pub(super) fn expire_topic(&mut self, id: StreamId, milestones: usize, head_offsets: Vec<i64>) {
         let topic = self.streams.stream_mut(id).topic.as_mut().expect("it was admitted");
         topic.deleted_before.retain(|partition, first| *first > head_offsets[*partition as usize]);
+        topic.first_ids.retain(|partition, _| topic.deleted_before.contains_key(partition));
         topic.head_offsets = head_offsets;
         self.retain(id, milestones);
     }
@@ -217,7 +232,9 @@ impl State {
                 changes.retain(|name, value| topic.configs.get(name) != value.as_ref());
                 require_few(&configs).map(|()| !changes.is_empty())?
             }
-            TopicChange::DeleteRecords(_) if stream.compacted.is_in_use() => {
+            TopicChange::DeleteRecords(_) | TopicChange::DeleteRecordsBefore(_)
+                if stream.compacted.is_in_use() =>
+            {
                 return Err(Error::Invalid(format!(
                     "{} is compacted, so its records cannot be deleted",
                     stream.name
@@ -230,6 +247,15 @@ impl State {
                 !firsts.is_empty()
             }
             TopicChange::AddGaps(gaps) => topic.admit_gaps(gaps)?,
+            TopicChange::DeleteRecordsBefore(firsts) => {
+                firsts.retain(|partition, (first, _)| match topic.deleted_before.get(partition) {
+                    Some(present) if !topic.first_ids.contains_key(partition) => present <= first,
+                    _ => topic.first_offset(*partition).is_some_and(|present| present < *first),
+                });
+                !firsts.is_empty()
+            }
+            TopicChange::Reconfigure { from, to } => self.admit_reconfiguration((stream, topic), from, to)?,
+            TopicChange::NoteUse(kafka_use) => topic.kafka_use < *kafka_use,
         };
         Ok(is_change.then_some(Record::ChangeTopic(id, change)))
     }
@@ -240,6 +266,14 @@ impl State {
             TopicChange::Configure(changes) => configure(&mut topic.configs, &changes),
             TopicChange::DeleteRecords(firsts) => topic.deleted_before.extend(firsts),
             TopicChange::AddGaps(gaps) => topic.gaps.extend(gaps),
+            TopicChange::DeleteRecordsBefore(firsts) => {
+                for (partition, (offset, id)) in firsts {
+                    topic.deleted_before.insert(partition, offset);
+                    topic.first_ids.insert(partition, id);
+                }
+            }
+            TopicChange::Reconfigure { to, .. } => self.reconfigure_topic(id, *to),
+            TopicChange::NoteUse(kafka_use) => topic.kafka_use = kafka_use,
         }
         self.charge_stream(id);
     }

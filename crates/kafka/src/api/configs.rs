@@ -1,7 +1,7 @@
 //! DescribeConfigs, AlterConfigs and IncrementalAlterConfigs. Only a topic's [configuration](Configs) can be changed.
 
-use anabranch_client::TopicChange;
-use anabranch_model::{Retention, Right, StreamSettings};
+use anabranch_client::{Force, TopicChange, TopicSettings};
+use anabranch_model::{Error, Level, Retention, Right, StreamSettings};
 use anabranch_records::MAX_BATCH_BYTES;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
@@ -19,6 +19,7 @@ use super::{Answer, Call};
 use crate::configs::{Configs, defaults};
 use crate::failure::{Failure, Outcome, error_fields};
 use crate::request::Close;
+use crate::topics::Topic;
 
 const TOPIC: i8 = 2;
 const BROKER: i8 = 4;
@@ -76,12 +77,15 @@ async fn describe_one(
 }
 
 /// Each name and value, with where the value comes from.
-pub fn with_defaults(Configs(mut set): Configs) -> Vec<(String, String, i8)> {
+pub fn with_defaults(Configs { values: mut set, .. }: Configs) -> Vec<(String, String, i8)> {
     let usual = defaults().map(|(name, default)| match set.remove(name) {
         Some(value) => (name.into(), value, SOURCE_TOPIC),
         None => (name.into(), default, SOURCE_DEFAULT),
     });
-    usual.into_iter().chain(set.into_iter().map(|(name, value)| (name, value, SOURCE_TOPIC))).collect()
+    Vec::from_iter(usual)
+        .into_iter()
+        .chain(set.into_iter().map(|(name, value)| (name, value, SOURCE_TOPIC)))
+        .collect()
 }
 
 /// Those that programs look at before they make topics.
@@ -147,7 +151,7 @@ pub async fn replace(
     Ok(Answer(AlterConfigsResponse::default().with_responses(results), None))
 }
 
-/// It may take several steps. Whatever lets records go is switched off before its successor is switched on.
+/// If someone else changes any of the topic's settings meanwhile, `change` is applied again, to theirs.
 async fn alter_one(
     Call { broker, caller, .. }: &Call,
     kind: i8,
@@ -159,29 +163,48 @@ async fn alter_one(
         return Err(Failure::new(Code::InvalidRequest, "only a topic's settings can be changed here"));
     }
     caller.require(Right::Admin, name)?;
-    let topic = broker.topics.latest(&caller.client(broker).await?, name).await?;
-    let (stream, present, mut configs) = (&topic.stream, &topic.description, Configs::of(&topic.description));
-    change(&mut configs)?;
-    let (retention, wanted) = configs.to_settings(present.partitions());
-    let has_base = present.head.places[0].is_compacted();
-    if has_base && retention != Retention::default()
-        || wanted.compaction.is_some() && present.first_offsets.iter().any(|first| *first > 0)
-    {
-        let why =
-            "a topic that has lost records to either retention or compaction cannot change to the other";
-        return Err(Failure::new(Code::InvalidConfig, why));
+    let client = caller.client(broker).await?;
+    let mut topic = broker.topics.latest(&client, name).await?;
+    loop {
+        let (present, level) = (&topic.description, broker.env.level().get());
+        let mut configs = Configs::of(present);
+        change(&mut configs)?;
+        let to = configs.to_settings(present.partitions(), Some(present), level)?;
+        if validate_only {
+            return Ok(());
+        }
+        if level < Level(4) {
+            return alter_in_steps(&topic, to).await;
+        }
+        let from = Box::new((present.retention, present.settings.clone()));
+        match topic.stream.change_topic(TopicChange::Reconfigure { from, to: Box::new(to) }).await {
+            Err(Error::Superseded) => {}
+            settled => return Ok(settled?),
+        }
+        let former = std::mem::replace(&mut topic, broker.topics.latest(&client, name).await?);
+        if former.stream.id() != topic.stream.id() {
+            return Err(Failure::new(Code::UnknownTopicOrPartition, "the topic has been deleted"));
+        }
     }
-    if validate_only {
-        return Ok(());
-    }
+}
+
+/// Until an upgrade is finalised. Whatever lets records go is switched off before its successor is switched on.
+async fn alter_in_steps(topic: &Topic, (retention, wanted): (Retention, TopicSettings)) -> Outcome<()> {
+    let (stream, present) = (&topic.stream, &topic.description);
     if wanted.compaction.is_none() && present.settings.compaction.is_some() {
         stream.set_compaction(None).await?;
     }
+    let change = |settings: StreamSettings| {
+        let (old, now) = (present.retention, settings.retention);
+        let age = if retention.age == old.age { now.age } else { retention.age };
+        let bytes = if retention.bytes == old.bytes { now.bytes } else { retention.bytes };
+        Outcome::Ok(StreamSettings { retention: Retention { age, bytes }, ..settings })
+    };
     if retention != present.retention {
-        stream.change_settings(|settings| Outcome::Ok(StreamSettings { retention, ..settings })).await?;
+        stream.change_settings_with(change, Force::Yes).await?;
     }
     if wanted.compaction.is_some() && wanted.compaction != present.settings.compaction {
-        stream.set_compaction(wanted.compaction).await?;
+        stream.set_compaction_with(wanted.compaction, Force::Yes).await?;
     }
     let (old, new) = (&present.settings.configs, &wanted.configs);
     let changed = old.keys().chain(new.keys()).filter(|name| old.get(*name) != new.get(*name));

@@ -1,7 +1,7 @@
-//! DeleteRecords. It raises partitions' first offsets at once, and [retention](crate::retention) frees the room later.
+//! DeleteRecords. It raises partitions' first offsets at once, for native readers too, and [retention](crate::retention) frees the room later.
 
-use anabranch_client::TopicChange;
-use anabranch_model::Right;
+use anabranch_client::{TopicChange, TopicDescription};
+use anabranch_model::{EventId, Level, Right};
 use futures::future::join_all;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
@@ -45,7 +45,11 @@ async fn delete_in(
 ) -> Outcome<Vec<Outcome<i64>>> {
     caller.require(Right::Admin, &asked.name)?;
     let topic = broker.topics.latest(&broker.client, &asked.name).await?;
-    if !Configs::of(&topic.description).allows_deletion() || topic.description.head.places[0].is_compacted() {
+    let TopicDescription { settings, head, .. } = &topic.description;
+    if settings.compaction.is_some()
+        || head.places[0].is_compacted()
+        || Configs::of(&topic.description).is_only_compacted()
+    {
         return Err(Failure::new(Code::PolicyViolation, "the topic is compacted"));
     }
     let firsts = join_all(asked.partitions.iter().map(|it| first_after(broker, &topic, it))).await;
@@ -55,19 +59,31 @@ async fn delete_in(
     if own.id() != topic.stream.id() {
         return Err(Failure::try_again("the topic has been made again"));
     }
-    own.change_topic(TopicChange::DeleteRecords(raised.collect())).await?;
+    let change = match broker.env.level().is_at_least(Level(4)) {
+        true => TopicChange::DeleteRecordsBefore(raised.collect()),
+        false => {
+            TopicChange::DeleteRecords(raised.map(|(partition, (offset, _))| (partition, offset)).collect())
+        }
+    };
+    own.change_topic(change).await?;
     broker.topics.forget(own.name());
-    Ok(firsts)
+    Ok(firsts.into_iter().map(|first| first.map(|(offset, _)| offset)).collect())
 }
 
-async fn first_after(broker: &Broker, topic: &Topic, asked: &DeleteRecordsPartition) -> Outcome<i64> {
+/// The offset of the first record that stays, and its id for native readers.
+async fn first_after(
+    broker: &Broker,
+    topic: &Topic,
+    asked: &DeleteRecordsPartition,
+) -> Outcome<(i64, EventId)> {
     let partition = topic.partition(asked.partition_index)?;
     let followed = broker.partitions.get(topic, partition);
     let behind = || Failure::try_again("the partition's end is not known yet");
     let end = broker.env.timeout(CALL_DEADLINE, followed.true_end()).await.ok_or_else(behind)??;
-    match asked.offset {
-        ALL => Ok(end),
-        offset if (0..=end).contains(&offset) => Ok(offset.max(topic.first_offset(partition))),
-        _ => Err(Failure::new(Code::OffsetOutOfRange, "the partition has no such offset")),
-    }
+    let first = match asked.offset {
+        ALL => end,
+        offset if (0..=end).contains(&offset) => offset.max(topic.first_offset(partition)),
+        _ => return Err(Failure::new(Code::OffsetOutOfRange, "the partition has no such offset")),
+    };
+    Ok((first, broker.env.timeout(CALL_DEADLINE, followed.id_at(first)).await.ok_or_else(behind)??))
 }

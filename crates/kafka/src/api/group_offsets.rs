@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use anabranch_client::KafkaUse;
 use anabranch_model::{Right, StreamId, Timestamp};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
@@ -192,7 +193,10 @@ pub(super) async fn look_up(
     let find = |name: TopicName| async move {
         right.map_or_else(|| call.caller.require_sight(&name), |right| call.caller.require(right, &name))?;
         let silent = || Err(Failure::try_again("the controller does not answer"));
-        env.timeout(LOAD_PATIENCE, call.broker.topics.get(&name, age)).await.unwrap_or_else(silent)
+        let topic =
+            env.timeout(LOAD_PATIENCE, call.broker.topics.get(&name, age)).await.unwrap_or_else(silent);
+        let kafka_use = if right.is_some() { KafkaUse::Committed } else { KafkaUse::None };
+        topic.inspect(|topic| call.broker.topics.note_use(topic, kafka_use))
     };
     let recode = |failure: Failure| match failure.code {
         Code::NotLeaderOrFollower => failure.with_code(Code::CoordinatorLoadInProgress),

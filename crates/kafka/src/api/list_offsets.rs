@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use anabranch_client::KafkaUse;
 use anabranch_model::StreamId;
 use futures::future::join_all;
 use kafka_protocol::ResponseError as Code;
@@ -31,7 +32,8 @@ pub async fn list_offsets(
 ) -> Result<Answer<ListOffsetsResponse>, Close> {
     let (broker, scans, mut topics) = (&*broker, &Semaphore::new(SCANS_AT_ONCE), Vec::new());
     for asked in request.topics {
-        topics.push((broker.topics.fresh_for(&caller, &asked.name).await, asked));
+        let topic = broker.topics.fresh_for(&caller, &asked.name).await;
+        topics.push((topic.inspect(|topic| broker.topics.note_use(topic, KafkaUse::Read)), asked));
     }
     let tables = topics
         .iter()

@@ -1,5 +1,6 @@
 //! CreateTopics, DeleteTopics and CreatePartitions.
 
+use anabranch_client::Force;
 use anabranch_model::{Error, Right};
 use anabranch_records::MAX_PARTITIONS;
 use kafka_protocol::ResponseError as Code;
@@ -97,7 +98,8 @@ pub async fn delete(call: Call, request: DeleteTopicsRequest) -> Result<Answer<D
 async fn delete_one(Call { broker, caller, .. }: &Call, name: &str) -> Outcome<()> {
     caller.require(Right::Admin, name)?;
     let topic = broker.topics.latest(&caller.client(broker).await?, name).await?;
-    topic.stream.delete().await?;
+    // Kafka deletes a topic whatever its groups have yet to read.
+    topic.stream.delete_with(Force::Yes).await?;
     broker.topics.forget(topic.stream.name());
     // They would only take a little room.
     broker.env.timeout(REFRESH_PATIENCE, broker.partitions.delete_checkpoints(&topic)).await;

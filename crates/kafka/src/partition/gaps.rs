@@ -27,7 +27,7 @@ pub struct Gaps {
 impl Gaps {
     pub fn new(
         topics: &Arc<Topics>,
-        Topic { stream, description }: &Topic,
+        Topic { stream, description, .. }: &Topic,
         partition: Partition,
     ) -> Arc<Self> {
         let own = description.all_gaps().filter(|gap| gap.is_in(partition.index())).collect();

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use anabranch_model::{Error, Result};
+use anabranch_model::{Error, EventId, Result};
 use anabranch_records::{Batch, Record};
 
 use super::counter::{Checkpoint, Counted, Counter};
@@ -86,6 +86,22 @@ impl Followed {
             *bookmark = scan.reached();
         }
         Ok(())
+    }
+
+    /// An id that is above those of all records before this offset, and of no others. The offset must not be past the end.
+    pub async fn id_at(&self, offset: i64) -> Result<EventId> {
+        let from = {
+            let log = &self.state.lock().log;
+            if offset >= log.end.offset { log.end } else { log.checkpoint_before(offset) }
+        };
+        let mut counter = self.counter(from, SCAN_WINDOW_BYTES);
+        while counter.reached().offset < offset {
+            if let Some(found) = counter.next().await?.iter().find(|it| it.batch.end_offset() > offset) {
+                let (id, delta) = (found.from.rank(), (offset - found.batch.first_offset()).max(0));
+                return Ok(EventId { offset: id.offset + delta as u64, ..id });
+            }
+        }
+        Ok(counter.reached().rank())
     }
 
     /// Unless there is no room. Its subscription has a window on its way, and another that has arrived.

@@ -260,7 +260,7 @@ fn a_topics_settings_come_back_as_they_were_set_and_decide_its_retention_and_com
             (2, "cleanup.policy", "delete", (Some(5 * SECOND), None)),
             (3, "cleanup.policy", "delete", (None, Some(Compaction::default()))),
             (0, "delete.retention.ms", "1000", (None, Some(Compaction { keep_tombstones: SECOND }))),
-            (0, "min.compaction.lag.ms", "1", (None, None)),
+            (0, "min.compaction.lag.ms", "1", (None, Some(Compaction { keep_tombstones: SECOND }))),
         ] {
             let config = AlterableConfig::default().with_name(name.into()).with_value(Some(value.into()));
             let resource =

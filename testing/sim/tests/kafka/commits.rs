@@ -205,7 +205,7 @@ fn an_offset_does_not_count_for_a_later_topic_of_the_same_name() {
         let site = Site::start(&world, 1).await;
         let mut member = site.member();
         member.commit(TOPIC, &[(0, 500)]).await.unwrap();
-        site.topic.delete().await.unwrap();
+        site.topic.delete_with(anabranch_client::Force::Yes).await.unwrap();
         world.sleep(SECOND).await;
         assert_eq!(member.commit(TOPIC, &[(0, 501)]).await, Err(UnknownTopicOrPartition));
         site.rig.client.create_topic(TOPIC, 1, None, Default::default()).await.unwrap();

@@ -38,6 +38,8 @@ fn kept(records: &[(i64, &str)]) -> Vec<Kept> {
 
 impl Site {
     pub async fn compact(&self, keep_tombstones: Duration) -> Vec<Arc<Process>> {
+        // Otherwise passes would wait for a week once a consumer has been here.
+        self.alter(TOPIC, &[("segment.ms", Some("0"))]).await.unwrap();
         self.topic.set_compaction(Some(Compaction { keep_tombstones })).await.unwrap();
         add_compactors(&self.rig, "compactor", 1000)
     }

@@ -1,5 +1,6 @@
 //! A topic is deleted, and another is made under its name, while clients go on.
 
+use anabranch_client::Force;
 use anabranch_sim::kafka::Protocol;
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
@@ -13,7 +14,7 @@ use crate::rig::SECOND;
 /// No listener is told.
 async fn make_again(site: &Site) {
     let client = &site.rig.client;
-    client.stream(TOPIC).await.unwrap().delete().await.unwrap();
+    client.stream(TOPIC).await.unwrap().delete_with(Force::Yes).await.unwrap();
     client.create_topic(TOPIC, 4, None, Default::default()).await.unwrap();
 }
 

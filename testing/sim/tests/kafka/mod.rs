@@ -16,6 +16,7 @@ mod offsets;
 mod producers;
 mod retention;
 mod security;
+mod settings;
 mod site;
 mod storms;
 mod terms;

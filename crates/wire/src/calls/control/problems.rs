@@ -50,6 +50,7 @@ pub enum Cause {
     GroupWithoutWorkers,
     GroupBehind,
     CannotCompact,
+    OverLimit,
 }
 
 impl Cause {

@@ -38,11 +38,27 @@ pub struct TopicDescription {
     pub cuts: Vec<Position>,
     /// A cut that includes it, such as a backup's, is still being measured.
     pub is_being_cut: bool,
+    pub kafka_use: KafkaUse,
+    /// In each partition whose deleted records are still stored: native readers get none with a lower id than this.
+    pub first_ids: BTreeMap<u32, EventId>,
+    /// If cuts were asked for: a few that its limit of bytes would let the head move to, oldest first. That limit is for each
+    /// partition too, which only a listener can judge.
+    pub oversize_cuts: Vec<Position>,
+}
+
+/// The most that Kafka's consumers have ever done with a topic. The controller sees nothing else of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum KafkaUse {
+    #[default]
+    None,
+    /// One has fetched from it, or asked for its offsets.
+    Read,
+    Committed,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TopicSettings {
-    /// What Kafka's clients have set. The controller only keeps it.
+    /// What Kafka's clients have set, but for the limits that are in force, which are in the stream's own settings.
     pub configs: BTreeMap<String, String>,
     pub compaction: Option<Compaction>,
 }
@@ -62,6 +78,24 @@ pub enum TopicChange {
     DeleteRecords(BTreeMap<u32, i64>),
     /// Comes before losses are accepted, and says where offsets go on behind them.
     AddGaps(Vec<OffsetGap>),
+    /// The same, with the id that the record at each offset has for native readers.
+    DeleteRecordsBefore(BTreeMap<u32, (i64, EventId)>),
+    /// Changes them all at once. It is superseded unless the topic still has those that it was worked out from.
+    Reconfigure {
+        from: Box<(Retention, TopicSettings)>,
+        to: Box<(Retention, TopicSettings)>,
+    },
+    NoteUse(KafkaUse),
+}
+
+/// Kafka's names for the settings that the controller acts on, and their defaults.
+impl TopicSettings {
+    pub const POLICY: &str = "cleanup.policy";
+    pub const RETENTION_BYTES: &str = "retention.bytes";
+    pub const MIN_COMPACTION_LAG_MS: (&str, u64) = ("min.compaction.lag.ms", 0);
+    pub const MAX_COMPACTION_LAG_MS: (&str, u64) = ("max.compaction.lag.ms", i64::MAX as u64);
+    pub const SEGMENT_MS: (&str, u64) = ("segment.ms", 7 * 24 * 3600 * 1000);
+    pub const SEGMENT_BYTES: (&str, u64) = ("segment.bytes", 1 << 30);
 }
 
 /// The gaps of restores by release 0.4.0, oldest first: the last segment from before each, and the least offset of any record
