@@ -221,3 +221,4 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [small-traps](small-traps.md): times in the wrong unit, rights to one stream, importing CSV, finding a hot key, and five rules of outside systems.
 - [unproven-hosts](unproven-hosts.md): why a copy's leader withholds the addresses that it finds on disk, and how a failover is told from a copy.
 - [expiry-clocks](expiry-clocks.md): letting state and Kafka's groups expire so that no one machine's clock can hurry that.
+- [migration-check](migration-check.md): how to tell that a mirror has all that Kafka has, when each deletes in its own time.
