@@ -247,6 +247,10 @@ impl Log {
         self.shared.record()
     }
 
+    pub(crate) fn id(&self) -> LogId {
+        self.shared.id
+    }
+
     pub(crate) fn client(&self) -> &LogClient {
         &self.shared.client
     }

@@ -1,5 +1,7 @@
 //! Tells owners whether the cluster can only be read. See [`Salvage`].
 
+use std::convert::Infallible;
+
 use anabranch_model::{LogId, Result};
 use anabranch_registry::records::Salvage;
 
@@ -18,7 +20,7 @@ impl LogClient {
         log: LogId,
         evidence: &str,
         waiting: &(dyn Fn(Wait) + Sync),
-    ) -> Result<()> {
+    ) -> Result<Infallible> {
         let evidence = format!("log {log} has gone back: {evidence}");
         tracing::error!("the cluster can only be read from now on: {evidence}");
         self.env.count("logs_out_of_step");

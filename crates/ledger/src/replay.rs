@@ -16,6 +16,8 @@ pub(crate) struct Replay<M> {
     pub next: Lsn,
     assembler: Assembler,
     has_restored: bool,
+    /// It began after the log's first entry, and so must begin with a snapshot.
+    needs_snapshot: bool,
     /// What a replay would have counted from the checkpoint, and from each later snapshot. Any of those may be the
     /// checkpoint by the time of the takeover.
     counts: VecDeque<(Lsn, Snapshots)>,
@@ -28,6 +30,7 @@ impl<M: StateMachine> Replay<M> {
             next: checkpoint,
             assembler: Assembler::default(),
             has_restored: false,
+            needs_snapshot: checkpoint > Lsn(0),
             counts: [(checkpoint, Snapshots::default())].into(),
         }
     }
@@ -39,15 +42,17 @@ impl<M: StateMachine> Replay<M> {
         }
     }
 
-    /// Gives the same as a replay that began at `checkpoint` would.
-    pub fn finish(mut self, checkpoint: Lsn) -> (M, Snapshots) {
+    /// Gives the same as a replay that began at `checkpoint` would, or `None` if the log has lost the snapshot that was there.
+    pub fn finish(mut self, checkpoint: Lsn) -> Option<(M, Snapshots)> {
         self.set_checkpoint(checkpoint);
-        (self.state, self.counts.pop_front().expect("the last is never forgotten").1)
+        let (_, snapshots) = self.counts.pop_front().expect("the last is never forgotten");
+        (self.has_restored || !self.needs_snapshot).then_some((self.state, snapshots))
     }
 
     /// After an error the state is half changed, and must be thrown away.
     pub fn add(&mut self, env: &Env, entry: &Entry) -> Result<(), Stopped> {
-        let (Self { state, next, assembler, has_restored, counts }, lsn) = (self, entry.info.lsn);
+        let (Self { state, next, assembler, has_restored, needs_snapshot, counts }, lsn) =
+            (self, entry.info.lsn);
         assert_eq!(lsn, *next, "entries are replayed in order");
         *next = lsn.next();
         counts.extend(begins_snapshot(&entry.head).then(|| (lsn, Snapshots::default())));
@@ -68,6 +73,7 @@ impl<M: StateMachine> Replay<M> {
                 env.count("snapshot_restored");
                 decoder.snapshot(batch).map(|restored| *state = restored)
             }
+            Contents::Records if *needs_snapshot && !*has_restored => Ok(()),
             Contents::Records => apply_records(state, lsn, decoder, batch),
         });
         replayed

@@ -137,7 +137,10 @@ impl<M: StateMachine> Replicated<M> {
             preloaded.map_or_else(|| Replay::from_checkpoint(log.checkpoint()), |(replay, _)| replay);
         let read = |entries| reader.read_heads_patiently(entries, waiting);
         heads::for_each(replay.next..log.acknowledged(), read, |entry| replay.add(env, &entry)).await?;
-        let (state, snapshots) = replay.finish(log.checkpoint());
+        let Some((state, snapshots)) = replay.finish(log.checkpoint()) else {
+            let evidence = format!("it has no snapshot at its checkpoint, entry {}", log.checkpoint());
+            match log.client().stop_at_log_that_went_back(log.id(), &evidence, waiting).await? {}
+        };
         Ok(Self {
             state,
             encoder: Encoder::of::<M>(env),

@@ -163,7 +163,7 @@ impl Takeover<'_> {
         {
             return Ok(());
         }
-        self.client.stop_at_log_that_went_back(self.log, &evidence, self.waiting).await
+        match self.client.stop_at_log_that_went_back(self.log, &evidence, self.waiting).await? {}
     }
 
     async fn fence(

@@ -11,6 +11,7 @@
 //! A disk may be a snapshot if it is behind its mark, or if the server last ran on another host.
 //! If there is no cluster yet, it waits for `anabranch init` (`first_start`).
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -28,7 +29,7 @@ use crate::first_start::{await_cluster_or_roll_call, enrol};
 use crate::folder::{Folder, FoundManifests, Manifests, disk_failed};
 use crate::index::Index;
 use crate::journal::{Geometry, Journal, Manifest, Position};
-use crate::keeper::{FoundKeeperFiles, Keeper, KeeperFiles};
+use crate::keeper::{FoundKeeperFiles, Keeper, KeeperFiles, KnownHistory, Provenance};
 use crate::mark::{MarkFile, Noted, StoredMark, is_about};
 use crate::recovery::{Recovered, recover};
 use crate::rejoin::await_clearance;
@@ -70,7 +71,7 @@ pub async fn boot(
             Geometry::choose(settings, disk.block_bytes() as u64)?,
         ),
     };
-    let keeper_files = FoundKeeperFiles::read(env, &*disk).await?;
+    let mut keeper_files = FoundKeeperFiles::read(env, &*disk).await?;
     let keeper_bytes = manifest.geometry.round_up(keeper_files.file_bytes(settings.budget_bytes));
     // A budget that is too small is refused before any wait.
     divide_budget(settings, &manifest, found.bytes, 0)?;
@@ -118,14 +119,15 @@ pub async fn boot(
         start.rejoin(&journal.manifest, listener, last_host.filter(|_| !is_behind)).await?;
         recovered.may_be_old = true;
     }
-    let mut logs = Vec::new();
+    let mut records = BTreeMap::new();
     for (log, Versioned { value: record, .. }) in registry.list_patiently::<LogRecord>().await?.entries {
         let (log, start) = (log.parse::<LogId>()?, record.log_start());
         require_known_ledgers(&mut recovered.index, log, &record)?;
         recovered.index.log(log).truncate(start);
         recovered.journal.files.truncate(log, start);
-        logs.push((log, record.snapshot_bytes, record.deletions));
+        records.insert(log, record);
     }
+    start.vet_keeper_files(&mut keeper_files, &recovered.journal.manifest, &history, &records).await?;
     let manifests = found.allocate(&*disk, manifest_bytes).await.map_err(disk_failed)?;
     let noted = settle_lineage(env, registry, &manifests, &mut recovered, mark, history, stored).await?;
     let earlier_mark = stored;
@@ -145,8 +147,7 @@ pub async fn boot(
     };
     let budget = Budget::new(max_files).shared_with_keeper(shared_bytes, settings.least_files as usize);
     let mut store = Store::new(journal, index, budget, identity, damaged);
-    logs.into_iter()
-        .for_each(|(log, snapshot_bytes, deletions)| store.keep_room(log, snapshot_bytes, deletions));
+    records.into_iter().for_each(|(log, it)| store.keep_room(log, it.snapshot_bytes, it.deletions));
     let registration = registry.register_own_boot(&settings.name, &settings.address).await?;
     registry.register(&settings.name, record).await?;
     tracing::info!(boot = %identity.boot, lineage = %identity.lineage, damaged, "the log server has started");
@@ -190,6 +191,34 @@ impl Start<'_> {
         await_clearance(self.env, self.registry, cluster, self.settings, last_host, self.waiting).await?;
         // A namesake may have returned together with the servers that have vouched for the logs.
         self.require_no_twin(manifest, listener).await.map(drop)
+    }
+
+    /// The set is read after the `records`, so that it is published if any of them was written under it.
+    async fn vet_keeper_files(
+        &self,
+        files: &mut FoundKeeperFiles,
+        manifest: &Manifest,
+        marks: &MarkHistory,
+        records: &BTreeMap<LogId, LogRecord>,
+    ) -> Result<()> {
+        let Some(writer) = files.writer() else { return Ok(()) };
+        let published = self.registry.get_patiently::<KeeperSet>(&manifest.cluster).await?;
+        let published = &published.map(|it| it.value).unwrap_or_default();
+        let (server, disk_boots) = (&manifest.server, &manifest.boots);
+        match (KnownHistory { server, disk_boots, marks, records, published })
+            .provenance(writer, &files.contents)
+        {
+            Provenance::Own => {}
+            Provenance::LeftOver => {
+                self.env.count("keeper_files_ignored");
+                tracing::warn!(
+                    "the keeper's files are ignored, since the rest of the folder has been put back over them"
+                );
+                files.ignore_contents();
+            }
+            Provenance::Foreign(evidence) => return Err(another_history(evidence)),
+        }
+        Ok(())
     }
 }
 

@@ -38,7 +38,10 @@ impl OfflineJournal {
         };
         let marks = MarkFile::read(env, &*disk).await.map_err(unusable)?.confirmed;
         let durable = MarkFile::read_durable(env, &*disk).await.map_err(unusable)?;
-        let keeper = FoundKeeperFiles::read(env, &*disk).await?;
+        let mut keeper = FoundKeeperFiles::read(env, &*disk).await?;
+        if keeper.writer().is_some_and(|it| !manifest.boots.contains(&it)) {
+            keeper.ignore_contents();
+        }
         let folder = Folder::open(disk).await.map_err(unusable)?;
         let mut recovered = recover(env, &folder, manifest, durable).await.map_err(unusable)?;
         recovered.damaged |= recovered.journal.durable() < durable;

@@ -41,6 +41,10 @@ impl MarkHistory {
         self.0.extend(oldest.into_iter().filter(|(boot, _)| Some(*boot) == names));
     }
 
+    pub fn has(&self, boot: BootId) -> bool {
+        self.0.iter().any(|(it, _)| *it == boot)
+    }
+
     /// The last mark from before `boot` began. A boot that is not here is taken for the latest.
     pub fn last_before(&self, boot: BootId) -> MarkNumber {
         let place = self.0.iter().position(|(it, _)| *it == boot).map_or(0, |it| it + 1);

@@ -174,6 +174,11 @@ impl SimulatedDisk {
         self.with(|disk, _| disk.files = copy.0.clone());
     }
 
+    /// Puts one file back from `copy`, and leaves the others.
+    pub fn restore_file(&self, copy: &DiskCopy, name: &str) {
+        self.with(|disk, _| disk.files.insert(name.into(), copy.0[name].clone()));
+    }
+
     fn with<T>(&self, act: impl FnOnce(&mut DiskState, &mut Rng) -> T) -> T {
         let state = &mut *self.0.world.state();
         act(&mut state.nodes[self.0.id.0].disk, &mut state.rng)

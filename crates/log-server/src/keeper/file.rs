@@ -106,6 +106,16 @@ impl FoundKeeperFiles {
         Ok(found)
     }
 
+    /// The boot that wrote the last frame.
+    pub fn writer(&self) -> Option<BootId> {
+        (self.edition > 0).then_some(BootId(self.last[0].boot))
+    }
+
+    /// Goes on as if they were blank. The next edition outranks theirs.
+    pub fn ignore_contents(&mut self) {
+        (self.contents, self.last) = Default::default();
+    }
+
     /// What each file takes of this budget.
     pub fn file_bytes(&self, budget_bytes: u64) -> u64 {
         let share = (budget_bytes / BUDGET_SHARE).clamp(FILE_BYTES.0, FILE_BYTES.1);

@@ -1,10 +1,11 @@
 //! Keeps each log's record, if this server is one of the *keepers*. Any two majorities of those share one, so no copy of the
 //! registry can make a log go back.
 //!
-//! `state` decides, `file` stores, `upkeep` keeps the set fit, and `change` replaces it.
+//! `state` decides, `file` stores, `upkeep` keeps the set fit, and `change` replaces it. `provenance` judges the files at a start.
 
 mod change;
 mod file;
+mod provenance;
 mod state;
 mod upkeep;
 
@@ -19,6 +20,7 @@ use tokio::sync::{Notify, watch};
 #[cfg(test)]
 pub use self::file::{FILE_NAMES, Frame};
 pub use self::file::{FoundKeeperFiles, KeeperFiles, Room};
+pub use self::provenance::{KnownHistory, Provenance};
 pub use self::state::KeeperState;
 pub use self::upkeep::Upkeep;
 use crate::tuning::DISK_CHECK_TIMEOUT;

@@ -305,7 +305,7 @@ fn a_log_does_not_begin_again_with_five_copies_if_it_began_with_three() {
 
 /// Counts its records.
 #[derive(Default, Serialize, Deserialize)]
-struct Count(u32);
+pub struct Count(u32);
 
 impl StateMachine for Count {
     const VERSION: u8 = 1;

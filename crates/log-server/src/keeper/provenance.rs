@@ -1,0 +1,167 @@
+//! Decides at a start whether a keeper's files belong to the history that the registry has. Nothing here does I/O.
+//!
+//! Keepers overrule the registry, and a later set replaces an earlier one with all its records. So one server with files from a
+//! copy, or from a history that was given up, would take every log back. Numbers cannot tell, since both histories count on from
+//! the same snapshot. Boots and owners' claims can, since they are random, and are in the registry before any keeper has them.
+//!
+//! | the first that holds | the files are |
+//! | --- | --- |
+//! | neither the registry nor the manifest has the boot that wrote them | left over, and ignored |
+//! | their set has the published one's number, and other members | foreign |
+//! | the registry has that boot, and has their set, a later one, or one that names this disk | its own |
+//! | they have a record of an owner that the registry does not know | foreign |
+//! | their set is later than the published one, and lacks an owner that the registry knows | foreign |
+//! | anything else | its own |
+//!
+//! The last row lets a server that has only run on a stale registry accept the right one.
+
+use std::collections::BTreeMap;
+
+use anabranch_model::{BootId, LogId, NodeName};
+use anabranch_registry::MarkHistory;
+use anabranch_registry::records::LogRecord;
+use anabranch_wire::calls::keepers::{Claim, KeeperSet};
+
+use super::state::Contents;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Provenance {
+    Own,
+    /// The rest of the folder has been put back over them, to before they were written.
+    LeftOver,
+    /// With the evidence.
+    Foreign(String),
+}
+
+/// What a start knows of this history.
+pub struct KnownHistory<'a> {
+    pub server: &'a NodeName,
+    /// As the manifest lists them.
+    pub disk_boots: &'a [BootId],
+    pub marks: &'a MarkHistory,
+    pub records: &'a BTreeMap<LogId, LogRecord>,
+    pub published: &'a KeeperSet,
+}
+
+impl KnownHistory<'_> {
+    /// Of files that `writer` was the last to change.
+    pub fn provenance(&self, writer: BootId, contents: &Contents) -> Provenance {
+        let is_known = self.marks.has(writer);
+        if !is_known && !self.disk_boots.contains(&writer) {
+            return Provenance::LeftOver;
+        }
+        let Some(set) = &contents.set else { return Provenance::Own };
+        let is_later = set.number > self.published.number;
+        let names_disk =
+            self.published.members.get(self.server).is_some_and(|it| self.disk_boots.contains(it));
+        let evidence = if set.number == self.published.number && set != self.published {
+            Some(format!("its set {} of keepers is not the one that the registry has", set.number))
+        } else if is_known && (!is_later || names_disk) {
+            None
+        } else if let Some(log) = self.find_unknown_owner(contents) {
+            Some(format!(
+                "its keeper has a record of log {log} from an owner that the registry does not know"
+            ))
+        } else {
+            let missed = self.find_missed_owner(contents).filter(|_| is_later);
+            missed
+                .map(|log| format!("its set {} of keepers never had the last owner of log {log}", set.number))
+        };
+        evidence.map_or(Provenance::Own, Provenance::Foreign)
+    }
+
+    /// The registry's present owner may have written to the keepers alone. A record that is older than the registry's is never used.
+    fn find_unknown_owner(&self, contents: &Contents) -> Option<LogId> {
+        let is_known = |log, claim: Claim| {
+            self.records
+                .get(log)
+                .is_some_and(|it| claim <= it.version.claim || claim.nonce == it.owner.claim.0)
+        };
+        let mut kept = contents.logs.iter().filter(|(_, it)| !it.record.is_empty());
+        kept.find(|(log, it)| !is_known(log, it.version.claim)).map(|(log, _)| *log)
+    }
+
+    fn find_missed_owner(&self, contents: &Contents) -> Option<LogId> {
+        let kept = |log| contents.logs.get(log).map(|it| it.version.claim).unwrap_or_default();
+        self.records.iter().find(|(log, it)| kept(log) < it.version.claim).map(|(log, _)| *log)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_model::{Lineage, OwnerEpoch};
+    use anabranch_registry::records::{JournalMark, Owner};
+    use anabranch_wire::calls::keepers::{KeptLog, RecordVersion, SetNumber};
+    use anabranch_wire::calls::log_server::{Identity, MarkNumber};
+
+    use super::*;
+
+    /// The disk has had the first two of these boots, and the registry knows the first and the last.
+    const SHARED: BootId = BootId(1);
+    const UNKNOWN: BootId = BootId(2);
+    const OF_ANOTHER_DISK: BootId = BootId(3);
+
+    fn version(epoch: u64) -> RecordVersion {
+        RecordVersion {
+            claim: Claim { epoch: OwnerEpoch(epoch), nonce: epoch, ..Claim::default() },
+            writes: 1,
+        }
+    }
+
+    /// The registry has set 5, which names the server by the `published` boot, and a record of epoch 5 that 6 has claimed.
+    fn judge(published: BootId, writer: BootId, changes: u64, epoch: u64) -> &'static str {
+        let server: NodeName = "a".parse().unwrap();
+        let set = |changes, boot| KeeperSet {
+            number: SetNumber { founding: 0, changes },
+            members: [(server.clone(), boot)].into(),
+        };
+        let mut marks = MarkHistory::default();
+        for boot in [SHARED, OF_ANOTHER_DISK] {
+            let identity = Identity { boot, lineage: Lineage(1) };
+            marks.add(&JournalMark { identity, position: 0, number: MarkNumber(boot.0) });
+        }
+        let (node, address) = (server.clone(), "a:1".parse().unwrap());
+        let owner = Owner { epoch: OwnerEpoch(6), claim: BootId(6), node, address, boot: BootId(0) };
+        let record = LogRecord { version: version(5), ..LogRecord::new(owner) };
+        let kept = KeptLog { claim: version(epoch).claim, version: version(epoch), record: vec![1] };
+        let logs = [(LogId::Controller, kept)].into();
+        let known = KnownHistory {
+            server: &server,
+            disk_boots: &[UNKNOWN, SHARED],
+            marks: &marks,
+            records: &[(LogId::Controller, record)].into(),
+            published: &set(5, published),
+        };
+        match known
+            .provenance(writer, &Contents { set: Some(set(changes, SHARED)), logs, ..Contents::default() })
+        {
+            Provenance::Own => "own",
+            Provenance::LeftOver => "left over",
+            Provenance::Foreign(_) => "foreign",
+        }
+    }
+
+    #[test]
+    fn a_keepers_files_are_used_ignored_or_refused_as_the_table_says() {
+        for (published, writer, changes, epoch, expected) in [
+            (SHARED, BootId(9), 9, 9, "left over"),
+            (OF_ANOTHER_DISK, SHARED, 5, 5, "foreign"),
+            (SHARED, SHARED, 5, 9, "own"),
+            (SHARED, SHARED, 9, 9, "own"),
+            (SHARED, SHARED, 9, 1, "own"),
+            (OF_ANOTHER_DISK, SHARED, 4, 9, "own"),
+            (OF_ANOTHER_DISK, SHARED, 9, 9, "foreign"),
+            (OF_ANOTHER_DISK, SHARED, 9, 1, "foreign"),
+            (OF_ANOTHER_DISK, SHARED, 9, 5, "own"),
+            (SHARED, UNKNOWN, 4, 9, "foreign"),
+            (SHARED, UNKNOWN, 5, 9, "foreign"),
+            (SHARED, UNKNOWN, 9, 1, "foreign"),
+            (SHARED, UNKNOWN, 5, 1, "own"),
+            (SHARED, UNKNOWN, 9, 5, "own"),
+            (SHARED, UNKNOWN, 9, 6, "own"),
+        ] {
+            let found = judge(published, writer, changes, epoch);
+            assert_eq!(found, expected, "{published} {writer} {changes} {epoch}");
+        }
+    }
+}
