@@ -65,6 +65,7 @@ pub use self::read::select::Selection;
 pub use self::receive_batcher::ReceiveBatcher;
 pub use self::settings::Settings;
 use self::tiering::foreign::ForeignObjects;
+pub use self::tiering::foreign::check_log_against_storage;
 use self::tiering::inventory::Inventory;
 pub use self::tiering::own_makers::ChoosePlace;
 use self::tiering::own_makers::OwnMakers;

@@ -15,6 +15,7 @@ mod find_tail;
 #[cfg(test)]
 mod fingerprint;
 mod heads;
+mod hole;
 mod import;
 mod init;
 mod keepers;

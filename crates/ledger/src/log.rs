@@ -30,6 +30,7 @@ const DELETIONS_STEP: u64 = 64;
 /// Dropping it gives the log up. An entry that was not acknowledged by then may or may not be in it.
 pub struct Log {
     shared: Arc<Shared>,
+    may_have_gone_back: bool,
     _tasks: Task,
 }
 
@@ -47,7 +48,7 @@ impl Log {
     ) -> Result<Self, Stopped> {
         let mut ownership = Ownership::claim(client, id, epoch, if_missing, waiting).await?;
         ownership.consult_keepers(if_missing, waiting).await?;
-        let Opened { answers, salvage } =
+        let Opened { answers, salvage, may_have_gone_back } =
             takeover::open_next_ledger(client, id, &mut ownership, waiting).await?;
         let record = Arc::new(ownership.record().clone());
         let ledger: &Ledger = record.ledgers.last().expect("a ledger was just opened");
@@ -60,6 +61,7 @@ impl Log {
             has_quorum: true,
             has_servers_to_roll_to: true,
             pinned_before: None,
+            lost_before: None,
             stopped: None,
         };
         let shared = Arc::new(Shared {
@@ -85,7 +87,13 @@ impl Log {
             halted: Notify::new(),
         });
         let replicators = replicator::start(&shared, ledger);
-        Ok(Self { _tasks: client.env.spawn(run(shared.clone(), replicators)), shared })
+        Ok(Self { _tasks: client.env.spawn(run(shared.clone(), replicators)), shared, may_have_gone_back })
+    }
+
+    /// Whether the takeover had to believe servers that have restarted. If most of their disks are snapshots, it may lack entries.
+    /// That stays so for later takeovers until an owner appends, so one that can check should do that first.
+    pub fn may_have_gone_back(&self) -> bool {
+        self.may_have_gone_back
     }
 
     /// For the controller's log: the owners that have completed a takeover, up to this one, as the registry has them.

@@ -62,10 +62,10 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
             log.progress.send_modify(|_| ());
         }
         let record = records.borrow_and_update().clone();
-        let (ledger, first, followers) = {
+        let (ledger, first, followers, acknowledged) = {
             let window = log.window.lock();
             let open = window.newest_ledger();
-            (open.number, open.first.max(record.start), open.followers.clone())
+            (open.number, open.first.max(record.start), open.followers.clone(), window.acknowledged())
         };
         // A server whose last ledger has just been truncated is told that, once.
         let holders: BTreeSet<_> =
@@ -84,6 +84,7 @@ pub(crate) async fn survey_servers(log: &Shared) -> Result<Infallible, Stopped> 
         {
             return Err(Stopped::Superseded(epoch));
         }
+        log.look_for_hole(acknowledged, &answers);
         // The log may have been truncated further while the survey was out.
         let first = first.max(log.record().start);
         for before in &followers {

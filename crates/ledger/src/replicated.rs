@@ -368,6 +368,9 @@ impl<M: StateMachine> Replicated<M> {
         if holds_log_back && progress.pinned_before.is_some_and(|lsn| lsn > unmovable) {
             return Some(SpaceClass::Reclaim);
         }
+        if progress.lost_before > Some(checkpoint) {
+            return Some(SpaceClass::Reclaim);
+        }
         if progress.room.free_bytes <= last_bytes {
             return None;
         }

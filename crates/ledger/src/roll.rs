@@ -94,7 +94,9 @@ async fn find_better(log: &Shared, shunned: &mut Shunned) -> Option<Vec<Candidat
         note_enough(true);
         return None;
     }
+    let acknowledged = log.window.lock().acknowledged();
     let answers = survey_for_better(log, &followers(), shunned).await;
+    log.look_for_hole(acknowledged, &answers);
 
     let followers = followers();
     for follower in followers.iter().filter(|follower| follower.health == Health::LeftBehind) {

@@ -27,6 +27,8 @@ pub struct Progress {
     pub has_servers_to_roll_to: bool,
     /// A server would like the log truncated at this entry.
     pub pinned_before: Option<Lsn>,
+    /// Acknowledged entries that end here are on no server. What they had must be stored anew, from memory, and then truncated.
+    pub lost_before: Option<Lsn>,
     pub stopped: Option<Stopped>,
 }
 

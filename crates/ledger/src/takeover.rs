@@ -44,6 +44,8 @@ pub(crate) struct Opened {
     pub answers: Answers,
     /// Why the cluster is read-only, if it is.
     pub salvage: Option<Salvage>,
+    /// See [`Log::may_have_gone_back`](crate::Log::may_have_gone_back).
+    pub may_have_gone_back: bool,
 }
 
 pub(crate) async fn open_next_ledger(
@@ -75,7 +77,24 @@ pub(crate) async fn open_next_ledger(
         }
     };
     ownership.update(close_and_open, waiting).await?;
-    Ok(Opened { answers, salvage })
+    Ok(Opened { answers, salvage, may_have_gone_back: rests_on_restarted_servers(client, &record, first) })
+}
+
+/// Whether a quorum has restarted of a ledger by which the log is known to `end` there.
+///
+/// An owner that has written nothing confirms nothing, so the doubt lasts through its takeover. One that has rolled knew the end.
+fn rests_on_restarted_servers(client: &LogClient, record: &LogRecord, end: Lsn) -> bool {
+    let has_restarted = |ledger: &Ledger| {
+        let restarted = ledger.members.iter().filter(|it| !client.is_current(&it.server, it.identity));
+        restarted.count() >= quorum(ledger.copies)
+    };
+    match record.ledgers.as_slice() {
+        [] => false,
+        [.., last] if has_restarted(last) => true,
+        [.., last] if last.first < end => false,
+        [.., written, last] => written.number.owner() != last.number.owner() && has_restarted(written),
+        [_] => true,
+    }
 }
 
 struct Takeover<'a> {

@@ -35,6 +35,8 @@ pub(crate) struct Window {
     /// Oldest first. Never empty.
     ledgers: Vec<OpenLedger>,
     max_lag_bytes: u64,
+    /// No takeover could replay as far as the next entry. See `hole`.
+    pub takes_no_data: bool,
 }
 
 struct Kept {
@@ -128,6 +130,7 @@ impl Window {
             last_reclaim: None,
             ledgers: vec![OpenLedger::new(ledger, rooms)],
             max_lag_bytes,
+            takes_no_data: false,
         }
     }
 
@@ -187,7 +190,7 @@ impl Window {
         let share_bytes = room.free_bytes / ALLOWANCE_SHARE;
         // Servers ask for no truncation while half is free, so a large event that waited for more might never get it.
         let is_roomy = room.free_bytes >= room.total_bytes / 2;
-        (waiting_bytes < share_bytes)
+        (waiting_bytes < share_bytes && !self.takes_no_data)
             .then(|| if is_roomy { room.free_bytes / 2 - waiting_bytes } else { share_bytes })
     }
 

@@ -16,7 +16,7 @@ use std::io;
 use std::sync::Arc;
 
 use anabranch_model::{BootId, ClusterId, Error, Lineage, LogId, Result};
-use anabranch_platform::{Disk, Env, Listener};
+use anabranch_platform::{Disk, Env, Listener, MemoKind};
 use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, stale_registry};
 use anabranch_registry::{MarkHistory, Marks, Registry, Swap, Versioned};
 use anabranch_wire::calls::keepers::KeeperSet;
@@ -30,7 +30,7 @@ use crate::folder::{Folder, FoundManifests, Manifests, disk_failed};
 use crate::index::Index;
 use crate::journal::{Geometry, Journal, Manifest, Position};
 use crate::keeper::{FoundKeeperFiles, Keeper, KeeperFiles, KnownHistory, Provenance};
-use crate::mark::{MarkFile, Noted, StoredMark, is_about};
+use crate::mark::{MarkFile, Noted, StoredMark, Synced, is_about};
 use crate::recovery::{Recovered, recover};
 use crate::rejoin::await_clearance;
 use crate::store::Store;
@@ -92,7 +92,13 @@ pub async fn boot(
         registry.register_own_boot(&settings.name, &settings.address).await?;
     }
 
-    let found_mark = registry.get_patiently::<JournalMark>(&settings.name).await?.map(|it| it.value);
+    let synced = Synced::decode(disk.memo(MemoKind::Journal));
+    let read_mark = async || {
+        let mut mark = registry.get_patiently::<JournalMark>(&settings.name).await?;
+        mark.iter_mut().for_each(|it| synced.extend(&mut it.value));
+        Ok::<_, Error>(mark)
+    };
+    let found_mark = read_mark().await?.map(|it| it.value);
     let mut stored = MarkFile::read(env, &*disk).await.map_err(disk_failed)?;
     let (marks, mut history) =
         futures::try_join!(Marks::read(registry), MarkHistory::read(registry, &settings.name))?;
@@ -107,7 +113,7 @@ pub async fn boot(
     let folder = Folder::open(disk.clone()).await.map_err(disk_failed)?;
     let mut recovered = recover(env, &folder, manifest, Position(marked)).await.map_err(disk_failed)?;
     // A namesake that cannot be reached from here may have made another mark meanwhile.
-    let mark = registry.get_patiently::<JournalMark>(&settings.name).await?;
+    let mark = read_mark().await?;
     let (journal, latest) = (&recovered.journal, mark.as_ref().map(|it| it.value));
     let is_behind =
         latest.is_some_and(|it| is_about(&it, &journal.manifest) && journal.durable().0 < it.position);

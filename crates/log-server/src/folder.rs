@@ -6,12 +6,13 @@ use std::io;
 use std::sync::Arc;
 
 use anabranch_model::{Error, Result};
-use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Env};
+use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Env, MemoKind};
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::journal::{Manifest, Slot};
+use crate::mark::Synced;
 use crate::tuning::{FILE_CHECK_INTERVAL, READ_RETRY_PAUSES};
 
 pub const MANIFEST_NAMES: [&str; 2] = ["manifest-a", "manifest-b"];
@@ -83,6 +84,10 @@ impl Folder {
         let file = self.disk.allocate(&file_name(slot), bytes).await?;
         self.files.lock().insert(slot, file);
         Ok(())
+    }
+
+    pub fn note_synced(&self, synced: &Synced) -> io::Result<()> {
+        self.disk.set_memo(MemoKind::Journal, synced.encode())
     }
 
     /// Covers the manifests and the mark too.

@@ -5,11 +5,11 @@ use std::io;
 use std::sync::Arc;
 
 use anabranch_model::{BootId, Checksum, Error, NodeName, Result};
-use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Env};
+use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Env, Memo};
 use anabranch_registry::records::JournalMark;
 use anabranch_registry::{Registry, Revision, Swap};
 use anabranch_wire::calls::log_server::{ConfirmedMarks, MarkNumber};
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 
 use crate::folder::read_patiently;
 use crate::journal::{Manifest, Position};
@@ -19,6 +19,37 @@ pub const FILE_NAME: &str = "mark";
 /// Whether the mark is about this disk. Positions in another history cannot be compared with it.
 pub fn is_about(mark: &JournalMark, manifest: &Manifest) -> bool {
     manifest.lineage == mark.identity.lineage && manifest.boots.contains(&mark.identity.boot)
+}
+
+/// How far the journal was durable at the server's last answer. A mark may be a second behind that, or any time without the
+/// registry. This is in the disk's [memo](Disk::memo), so it shows any old copy unless the machine has rebooted too.
+pub struct Synced {
+    pub boot: BootId,
+    /// The server's mark at the time.
+    pub mark: MarkNumber,
+    pub position: Position,
+}
+
+impl Synced {
+    pub fn encode(&self) -> Memo {
+        let mut memo = Memo::default();
+        let mut rest = &mut memo[..];
+        [self.boot.0, self.mark.0, self.position.0].into_iter().for_each(|it| rest.put_u64_le(it));
+        memo
+    }
+
+    pub fn decode(memo: Memo) -> Self {
+        let mut rest = &memo[..];
+        let [boot, mark, position] = [(); 3].map(|()| rest.get_u64_le());
+        Self { boot: BootId(boot), mark: MarkNumber(mark), position: Position(position) }
+    }
+
+    /// Moves `mark` on to this. If the registry has gone back too, an operator has put the whole cluster back, and it stays.
+    pub fn extend(&self, mark: &mut JournalMark) {
+        if mark.identity.boot == self.boot && mark.number >= self.mark {
+            mark.position = mark.position.max(self.position.0);
+        }
+    }
 }
 
 /// The mark as this boot last wrote it.

@@ -164,7 +164,8 @@ impl LogServer {
         let (scrubbing, scrubbed) = (shared.clone(), manifests.clone());
         let _scrub = env.spawn(async move { scrub_journal(&scrubbing, &scrubbed).await });
         // In a task of its own, so that each batch does not also poll all that follows.
-        let writes = env.spawn(async move { writer::write_jobs(&writing, &manifests).await });
+        let boot = noted.mark.identity.boot;
+        let writes = env.spawn(async move { writer::write_jobs(&writing, &manifests, boot).await });
         let (keeping, saving) = (shared.clone(), shared.clone());
         let saves = env.spawn(async move {
             let take_room = |bytes, is_urgent| saving.leave_to_keeper(bytes, is_urgent);

@@ -4,17 +4,19 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
+use anabranch_model::BootId;
 use anabranch_platform::Timing;
 
 use crate::folder::Manifests;
 use crate::journal::Job;
+use crate::mark::Synced;
 use crate::rate_limit::RateLimit;
 use crate::server::Shared;
 
 const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
 
 /// One job at a time, each durable before the next. The first failure is final.
-pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<Infallible> {
+pub async fn write_jobs(shared: &Shared, manifests: &Manifests, boot: BootId) -> io::Result<Infallible> {
     let mut limit = RateLimit::new(&shared.env, shared.write_limit.subscribe());
     loop {
         while !shared.state.lock().store.journal.has_jobs() {
@@ -34,7 +36,9 @@ pub async fn write_jobs(shared: &Shared, manifests: &Manifests) -> io::Result<In
                 shared.update(|state| {
                     state.store.journal.note_pace(bytes, shared.env.now() - taken);
                     state.store.note_written(batch);
-                });
+                    let (mark, position) = (state.store.confirmed.own, state.store.journal.durable());
+                    shared.folder.note_synced(&Synced { boot, mark, position })
+                })?;
                 shared.batch_written.notify_one();
             }
             Job::Summary { slot, offset, buffer } => {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::{AlignedBuffer, Memo};
+use crate::{AlignedBuffer, Memo, MemoKind};
 
 #[async_trait]
 pub trait Disk: Send + Sync + 'static {
@@ -19,9 +19,9 @@ pub trait Disk: Send + Sync + 'static {
 
     /// What this folder's processes have last noted since the machine booted, or else zeros. It is not on the disk, so it does
     /// not go back when that does. On a machine that has no place for it, it is always zeros.
-    fn memo(&self) -> Memo;
+    fn memo(&self, kind: MemoKind) -> Memo;
 
-    fn set_memo(&self, memo: Memo) -> io::Result<()>;
+    fn set_memo(&self, kind: MemoKind, memo: Memo) -> io::Result<()>;
 
     /// The files' names, in order.
     async fn list(&self) -> io::Result<Vec<String>>;

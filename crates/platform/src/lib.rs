@@ -58,7 +58,7 @@ pub use disk::{Disk, DiskFile};
 pub use env::{Env, Platform};
 pub use level::{ClusterLevel, not_finalised};
 pub use lull::{Damper, Lull, LullReader};
-pub use memo::Memo;
+pub use memo::{Memo, MemoKind};
 pub use metrics::{HealthReport, Metric, Metrics, Reading, Timing};
 pub use net::{DatagramRole, DatagramSocket, Listener, OutgoingDatagrams, Socket};
 pub use real_disk::RealDisk;

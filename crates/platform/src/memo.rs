@@ -13,12 +13,19 @@ const SHARED_MEMORY: &str = "/dev/shm";
 /// See [`Disk::memo`](crate::Disk::memo).
 pub type Memo = [u8; 24];
 
+/// A folder has one memo of each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemoKind {
+    Keeper,
+    Journal,
+}
+
 /// The memo, and then the path of its folder.
 pub(crate) struct MemoFile(File);
 
 impl MemoFile {
     /// Fails if the machine has no place for it that is in memory, and that only this user can change.
-    pub fn open(folder: &Path) -> io::Result<Self> {
+    pub fn open(folder: &Path, kind: MemoKind) -> io::Result<Self> {
         let user = rustix::process::geteuid().as_raw();
         let place = Path::new(SHARED_MEMORY).join(format!("anabranch-{user}"));
         DirBuilder::new().recursive(true).mode(0o700).create(&place)?;
@@ -32,7 +39,11 @@ impl MemoFile {
         }
         let mut name = DefaultHasher::new();
         folder.hash(&mut name);
-        let path = place.join(format!("{:016x}", name.finish()));
+        let suffix = match kind {
+            MemoKind::Keeper => "",
+            MemoKind::Journal => "-journal",
+        };
+        let path = place.join(format!("{:016x}{suffix}", name.finish()));
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         // Containers that share their memory may have different folders at one path.
         file.try_lock()?;
@@ -70,13 +81,14 @@ mod tests {
     #[test]
     fn a_memo_outlasts_its_process_and_goes_with_its_folder() {
         let [first, second] = [(); 2].map(|()| tempfile::TempDir::new().unwrap());
-        let path = first.path().to_owned();
-        MemoFile::open(&path).unwrap().write([7; _]).unwrap();
-        assert_eq!(MemoFile::open(second.path()).unwrap().read().unwrap(), [0; _]);
-        let reopened = MemoFile::open(&path).unwrap();
+        let (path, open) = (first.path().to_owned(), |path: &Path| MemoFile::open(path, MemoKind::Keeper));
+        open(&path).unwrap().write([7; _]).unwrap();
+        assert_eq!(open(second.path()).unwrap().read().unwrap(), [0; _]);
+        assert_eq!(MemoFile::open(&path, MemoKind::Journal).unwrap().read().unwrap(), [0; _]);
+        let reopened = open(&path).unwrap();
         assert_eq!(reopened.read().unwrap(), [7; _]);
-        assert!(MemoFile::open(&path).is_err());
+        assert!(open(&path).is_err());
         drop((reopened, first));
-        assert_eq!(MemoFile::open(&path).unwrap().read().unwrap(), [0; _]);
+        assert_eq!(open(&path).unwrap().read().unwrap(), [0; _]);
     }
 }

@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use crate::buffer::ALIGNMENT_BYTES;
 use crate::memo::MemoFile;
 use crate::standby_thread::block_briefly;
-use crate::{AlignedBuffer, Disk, DiskFile, Memo};
+use crate::{AlignedBuffer, Disk, DiskFile, Memo, MemoKind};
 
 /// A larger write takes long enough that the next is better received meanwhile, and has bytes enough to pay for a thread.
 const MAX_BRIEF_WRITE_BYTES: usize = 2 << 20;
@@ -30,7 +30,7 @@ struct Folder {
     /// Holds the lock, which the system releases however the process ends.
     handle: File,
     is_writable: bool,
-    memo: Option<MemoFile>,
+    memos: [Option<MemoFile>; 2],
     /// Each file as it was when it was last opened.
     opened: Mutex<BTreeMap<PathBuf, Metadata>>,
 }
@@ -67,8 +67,9 @@ impl RealDisk {
         })?;
         let warn =
             |error: &_| tracing::info!(%error, "a restart of this process will count as one of its machine");
-        let memo = is_writable.then(|| MemoFile::open(&path).inspect_err(warn).ok()).flatten();
-        Ok(Self(Arc::new(Folder { path, handle, is_writable, memo, opened: Mutex::default() })))
+        let open = |kind| is_writable.then(|| MemoFile::open(&path, kind).inspect_err(warn).ok()).flatten();
+        let memos = [MemoKind::Keeper, MemoKind::Journal].map(open);
+        Ok(Self(Arc::new(Folder { path, handle, is_writable, memos, opened: Mutex::default() })))
     }
 
     fn path_to_change(&self, name: &str) -> io::Result<PathBuf> {
@@ -96,12 +97,12 @@ impl Disk for RealDisk {
         Ok(born.filter(|it| !it.is_zero()).map_or(found.ino(), |it| it.as_nanos() as u64))
     }
 
-    fn memo(&self) -> Memo {
-        self.0.memo.as_ref().and_then(|it| it.read().ok()).unwrap_or_default()
+    fn memo(&self, kind: MemoKind) -> Memo {
+        self.0.memos[kind as usize].as_ref().and_then(|it| it.read().ok()).unwrap_or_default()
     }
 
-    fn set_memo(&self, memo: Memo) -> io::Result<()> {
-        self.0.memo.as_ref().map_or(Ok(()), |it| it.write(memo))
+    fn set_memo(&self, kind: MemoKind, memo: Memo) -> io::Result<()> {
+        self.0.memos[kind as usize].as_ref().map_or(Ok(()), |it| it.write(memo))
     }
 
     async fn list(&self) -> io::Result<Vec<String>> {

@@ -18,7 +18,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Memo};
+use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Memo, MemoKind};
 use async_trait::async_trait;
 use bytes::Bytes;
 use fastrand::Rng;
@@ -32,7 +32,7 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub(crate) struct DiskState {
     files: BTreeMap<String, FileState>,
-    memo: Memo,
+    memos: [Memo; 2],
     capacity_bytes: Option<u64>,
     write_delay: Duration,
     stalled: bool,
@@ -45,7 +45,7 @@ pub(crate) struct DiskState {
 impl DiskState {
     pub fn lose_power(&mut self, rng: &mut Rng) {
         self.files.values_mut().for_each(|file| file.lose_power(rng));
-        self.memo = Memo::default();
+        self.memos = Default::default();
     }
 
     fn used_bytes(&self) -> u64 {
@@ -213,12 +213,12 @@ impl Disk for SimulatedDisk {
         Ok(self.0.id.0 as u64)
     }
 
-    fn memo(&self) -> Memo {
-        self.with(|disk, _| disk.memo)
+    fn memo(&self, kind: MemoKind) -> Memo {
+        self.with(|disk, _| disk.memos[kind as usize])
     }
 
-    fn set_memo(&self, memo: Memo) -> io::Result<()> {
-        self.with(|disk, _| disk.memo = memo);
+    fn set_memo(&self, kind: MemoKind, memo: Memo) -> io::Result<()> {
+        self.with(|disk, _| disk.memos[kind as usize] = memo);
         Ok(())
     }
 

@@ -10,15 +10,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_container_state::object::ObjectName;
 use anabranch_container_state::{Acceptance, Provenance, Record, Series, State};
-use anabranch_ledger::SpaceClass;
-use anabranch_model::{Error, Lsn, Result, StreamId};
+use anabranch_ledger::{Replicated, SpaceClass, Stopped};
+use anabranch_model::{ContainerId, Error, Lsn, Result, StreamId};
+use anabranch_platform::Backoff;
+use anabranch_storage::LongTerm;
 use anabranch_storage_guard::sizes::{Listed, header_if_whole, list_objects, list_objects_under};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
 
-use crate::Container;
-use crate::tuning::BLOCK_FETCHES;
+use crate::tuning::{BLOCK_FETCHES, LONGEST_WAIT_FOR_CHECK};
+use crate::{Container, ContainerContext};
 
 #[derive(Default)]
 pub(crate) struct ForeignObjects {
@@ -49,10 +51,10 @@ impl ForeignObjects {
         let mut listed = list_objects(&*container.storage, container.id).await?;
         let mut foreign = Vec::new();
         if container.settings.looks_for_copies {
-            let all = container.inspect(|state| suspects(state, &listed));
+            let all = container.inspect(|state| suspects(state, &listed, None));
             let lasts = BTreeSet::from_iter(all.values().filter_map(|it| Some(it.objects.last()?.0)));
             self.cleared.lock().retain(|it| lasts.contains(it));
-            foreign = self.examine(container, all).await?;
+            foreign = self.examine(&*container.storage, all).await?;
         }
         // A later owner's objects look the same, until the log shows that there is no such owner.
         if !foreign.is_empty() && self.found.borrow().is_none() {
@@ -96,16 +98,16 @@ impl ForeignObjects {
                 matches!(state.makers().provenance(name.maker), Provenance::Known { .. })
                     && !state.makers().is_accepted(name.series(), name.number)
             };
-            (listed.iter().all(is_known), suspects(state, &listed))
+            (listed.iter().all(is_known), suspects(state, &listed, None))
         });
-        let are_own = are_known && self.examine(container, all).await?.is_empty();
+        let are_own = are_known && self.examine(&*container.storage, all).await?.is_empty();
         Ok(are_own.then(|| listed.into_iter().map(|(name, _)| name).collect()))
     }
 
     /// Gives the first object of each series that is foreign.
     async fn examine(
         &self,
-        container: &Container,
+        storage: &dyn LongTerm,
         all: BTreeMap<Series, Suspects>,
     ) -> Result<Vec<ObjectName>> {
         let examine = async |Suspects { objects, end }: Suspects| {
@@ -114,7 +116,7 @@ impl ForeignObjects {
                 if self.cleared.lock().contains(&object.0) {
                     break;
                 }
-                match header_if_whole(&*container.storage, object).await? {
+                match header_if_whole(storage, object).await? {
                     Some(header) if end.is_none_or(|end| header.position > end) => {
                         return Ok(Some(objects[0].0));
                     }
@@ -165,15 +167,60 @@ pub(crate) fn pending_acceptance(container: &Container) -> Option<u64> {
         .filter(|id| container.inspect(|state| state.makers().last_acceptance()) != Some(*id))
 }
 
-fn suspects(state: &State, listed: &[Listed]) -> BTreeMap<Series, Suspects> {
+/// Stops the host, and never returns, if the storage shows that a log which [may have gone back](anabranch_ledger::Log::may_have_gone_back) has.
+///
+/// Nothing may have been logged since the takeover, so that a host which restarts finds the same. Progress must not rest on the
+/// storage, so one that does not answer is waited for only so long.
+pub async fn check_log_against_storage(
+    context: &ContainerContext,
+    id: ContainerId,
+    machine: &Replicated<State>,
+) -> Result<(), Stopped> {
+    let (ContainerContext { env, settings, storage, claim, .. }, log) = (context, machine.log());
+    if !log.may_have_gone_back() || log.salvage().is_some() || !settings.looks_for_copies {
+        return Ok(());
+    }
+    let look = async || {
+        let all = suspects(machine.state(), &list_objects(&**storage, id).await?, Some(log.acknowledged()));
+        ForeignObjects::default().examine(&**storage, all).await
+    };
+    let keep_looking = async {
+        let mut backoff = Backoff::default();
+        loop {
+            match look().await {
+                Ok(foreign) => return foreign,
+                Err(_) => backoff.wait(env).await,
+            }
+        }
+    };
+    let Some(foreign) = env.timeout(LONGEST_WAIT_FOR_CHECK, keep_looking).await else {
+        tracing::warn!(container = %id, "serving, though long-term storage has yet to show that it is not newer than the log");
+        return Ok(());
+    };
+    let Some(&name) = foreign.first() else { return Ok(()) };
+    claim.await_informed().await;
+    if claim.acceptance().is_some_and(|it| Some(it) != machine.state().makers().last_acceptance()) {
+        return Ok(());
+    }
+    // A later owner's objects look the same, until the log shows that there is no such owner.
+    let (wanted, mut progress) = (log.confirm_ownership(), log.watch());
+    let settled = progress.wait_for(|it| it.confirmed >= wanted || it.stopped.is_some());
+    settled.await.expect("the log has the sender").stopped.clone().map_or(Ok(()), Err)?;
+    env.count("foreign_objects_found");
+    claim.stop_host(Error::Damaged(explain(name)));
+    std::future::pending().await
+}
+
+/// The last maker has no end in the log. It has the `log_end` if that is given.
+fn suspects(state: &State, listed: &[Listed], log_end: Option<Lsn>) -> BTreeMap<Series, Suspects> {
     let mut all = BTreeMap::new();
     for &(name, bytes) in listed {
         if name.is_recorded(state) || state.makers().is_accepted(name.series(), name.number) {
             continue;
         }
         let end = match state.makers().provenance(name.maker) {
-            Provenance::Known { end: None, .. } | Provenance::Forgotten => continue,
-            Provenance::Known { end, .. } => end,
+            Provenance::Known { end, .. } if end.or(log_end).is_some() => end.or(log_end),
+            Provenance::Known { .. } | Provenance::Forgotten => continue,
             Provenance::Unknown => None,
         };
         all.entry(name.series()).or_insert(Suspects { objects: Vec::new(), end }).objects.push((name, bytes));
@@ -184,7 +231,7 @@ fn suspects(state: &State, listed: &[Listed]) -> BTreeMap<Series, Suspects> {
 fn explain(name: ObjectName) -> String {
     format!(
         "long-term storage is newer than the registry and the logs: this cluster never made {name}. Either it has been \
-         restored from a backup, or it and a copy of it have been given the same storage; see \"Storage that is newer \
+         restored from a backup or its log servers from snapshots, or it and a copy of it have been given the same storage; see \"Storage that is newer \
          than the registry\" in the runbook"
     )
 }

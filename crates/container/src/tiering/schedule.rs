@@ -81,7 +81,8 @@ impl Look<'_> {
         let pinned_before = self.log.pinned_before.filter(|_| room.free_bytes < room.total_bytes / 2);
         let is_index_crowded =
             state.runs().logged_extents() > self.container.settings.max_logged_extents() / 2;
-        Some(first) < pinned_before || (is_index_crowded && Some(first) == state.oldest_body())
+        Some(first) < pinned_before.max(self.log.lost_before)
+            || (is_index_crowded && Some(first) == state.oldest_body())
     }
 }
 

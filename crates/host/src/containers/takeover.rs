@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use anabranch_container::backup::seed;
-use anabranch_container::{Container, ContainerContext};
+use anabranch_container::{Container, ContainerContext, check_log_against_storage};
 use anabranch_ledger::{IfMissing, Log, LogClient, Preload, Replicated, Stopped, Wait};
 use anabranch_model::{ContainerId, LogId, OwnerEpoch};
 use anabranch_platform::Env;
@@ -55,6 +55,7 @@ impl Takeovers {
             if if_missing == IfMissing::Create {
                 seed::plant_if_restored(&self.context, (self.logs.cluster(), id), &mut machine).await?;
             }
+            check_log_against_storage(&self.context, id, &machine).await?;
             Ok((machine, fenced_in))
         };
         let watchdog = self.env.spawn(self.clone().check_reach(id, epoch));

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use anabranch_model::formats::KEEPER_FILE;
 use anabranch_model::{BootId, Checksum, NodeName, Result, codec};
-use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Env, Memo};
+use anabranch_platform::{AlignedBuffer, Disk, DiskFile, Env, Memo, MemoKind};
 use anabranch_wire::calls::keepers::KeptLogs;
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
@@ -130,7 +130,7 @@ impl FoundKeeperFiles {
         boot: BootId,
     ) -> (KeeperState, KeeperFiles) {
         let Self { contents, edition, last, .. } = self;
-        let remembered = Answered::decode(disk.memo()).filter(|it| last.contains(&it.0));
+        let remembered = Answered::decode(disk.memo(MemoKind::Keeper)).filter(|it| last.contains(&it.0));
         let earlier =
             remembered.into_iter().flat_map(|Answered(frame, counted_as)| [BootId(frame.boot), counted_as]);
         let state = KeeperState::new(name, boot, earlier.collect(), contents);
@@ -220,7 +220,7 @@ impl KeeperFiles {
         (self.end, self.last) = (Some(offset + bytes.len() as u64), self.next);
         self.next.number += 1;
         self.files[(self.edition % 2) as usize].write_synced(offset, bytes).await?;
-        self.disk.set_memo(answered.encode())
+        self.disk.set_memo(MemoKind::Keeper, answered.encode())
     }
 
     fn encode(&self, part: Part) -> AlignedBuffer {
