@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ClusterId, LogId, NodeName, Result};
+use anabranch_model::{ClusterId, Error, LogId, NodeName, Result};
 use anabranch_platform::{Backoff, Env};
-use anabranch_registry::{Registry, Watched, choose_keepers};
+use anabranch_registry::records::LogServerRecord;
+use anabranch_registry::{Fitness, Registry, Watched, choose_keepers};
 use anabranch_wire::calls::control::KeeperStanding;
-use anabranch_wire::calls::keepers::{GetKeeperStatus, KeepLog, KeeperSet, Kept, KeptLog};
+use anabranch_wire::calls::keepers::{KeepLog, KeeperSet, Kept, KeptLog};
 use anabranch_wire::calls::log_server::GetAcknowledged;
 use anabranch_wire::rpc::Peer;
 use futures::future::join_all;
@@ -111,7 +112,7 @@ pub struct KeeperCensus {
     pub set: KeeperSet,
     pub counting: BTreeSet<NodeName>,
     /// Among the keepers, and the servers that would be better ones.
-    answering: BTreeSet<NodeName>,
+    fitness: BTreeMap<NodeName, Fitness>,
 }
 
 impl KeeperCensus {
@@ -121,13 +122,36 @@ impl KeeperCensus {
         self.set.members.contains_key(server).then_some(standing)
     }
 
+    /// The keepers, and servers that should be keepers, that answer and cannot store what a keeper must.
+    pub fn stuck(&self) -> impl Iterator<Item = &NodeName> {
+        self.fitness.iter().filter(|(_, it)| **it == Fitness::Stuck).map(|(server, _)| server)
+    }
+
+    /// Why each member that does not count does not.
+    pub fn describe_absent(&self) -> String {
+        let describe = |server: &NodeName| match self.fitness.get(server)? {
+            Fitness::Counts => None,
+            Fitness::Fit => Some(format!("{server} has restarted, or waits for the next set")),
+            Fitness::Stuck => Some(format!("the disk of {server} is full or hangs")),
+            Fitness::Silent => Some(format!("{server} does not answer")),
+        };
+        Vec::from_iter(self.set.members.keys().filter_map(describe)).join(", ")
+    }
+
     /// What is still awaited before `leaving` may stop, or else before the cluster is whole.
     fn pending(&self, roster: &Roster, leaving: Option<&NodeName>) -> Option<String> {
         let stays = |it: &&NodeName| Some(*it) != leaving && roster.get(*it).is_some_and(|it| !it.draining);
         if let Some(server) = self.set.members.keys().filter(stays).find(|it| !self.counting.contains(*it)) {
             return Some(format!("the keepers to replace log server {server}, or to catch it up"));
         }
-        let best = choose_keepers(roster.values().filter(|it| self.answering.contains(&it.name)), &self.set);
+        // A server may leave while others are down. A cluster is whole only with the keepers that all its servers allow.
+        let is_wanted = |it: &&LogServerRecord| {
+            self.fitness.get(&it.name).is_some_and(|it| it.is_fit()) || (leaving.is_none() && !it.draining)
+        };
+        let best = choose_keepers(roster.values().filter(is_wanted), &self.set);
+        if let Some(server) = self.stuck().find(|it| best.contains_key(*it)) {
+            return Some(format!("the disk of log server {server} to take a keeper's writes"));
+        }
         if !best.keys().eq(self.set.members.keys()) {
             return Some(format!(
                 "the keepers to become {}",
@@ -241,20 +265,41 @@ impl LogClient {
         Ok(self.keepers.later_of(self.registry.get::<KeeperSet>(&self.cluster).await?.map(|it| it.value)))
     }
 
+    async fn check_fitness(&self, server: &NodeName, set: &KeeperSet) -> Fitness {
+        let Ok(peer) = self.prompt_peer(server) else { return Fitness::Silent };
+        Fitness::check(server, &peer, set).await
+    }
+
     /// A keeper counts here only if its disk has just taken a write.
     pub async fn keeper_census(&self, set: KeeperSet) -> KeeperCensus {
-        let ask = async |server: &NodeName| {
-            Some((
-                server.clone(),
-                self.prompt_peer(server).ok()?.call(&GetKeeperStatus::CheckingDisk).await.ok()??,
-            ))
-        };
         let roster = self.roster();
         let ideal = choose_keepers(roster.values(), &set);
         let asked = BTreeSet::from_iter(set.members.keys().chain(ideal.keys()));
-        let statuses = BTreeMap::from_iter(join_all(asked.into_iter().map(ask)).await.into_iter().flatten());
-        let counting = statuses.iter().filter(|(server, it)| it.counts(server, &set)).map(|it| it.0.clone());
-        KeeperCensus { counting: counting.collect(), answering: statuses.keys().cloned().collect(), set }
+        let check = async |server: &NodeName| (server.clone(), self.check_fitness(server, &set).await);
+        let fitness = BTreeMap::from_iter(join_all(asked.into_iter().map(check)).await);
+        let counting = fitness.iter().filter(|(_, it)| **it == Fitness::Counts).map(|it| it.0.clone());
+        KeeperCensus { counting: counting.collect(), fitness, set }
+    }
+
+    /// Fails unless most keepers count, as they must for a takeover. A change gets a moment to end.
+    pub async fn require_fit_keepers(&self) -> Result<()> {
+        if self.settings.believe_after.is_some() {
+            return Ok(());
+        }
+        let most_count = async |set: KeeperSet| {
+            let checks =
+                FuturesUnordered::from_iter(set.members.keys().map(|it| self.check_fitness(it, &set)));
+            let counting = checks.filter(|it| std::future::ready(*it == Fitness::Counts));
+            counting.take(set.majority()).count().await == set.majority()
+        };
+        let (deadline, mut retries) = (self.env.now() + self.settings.rpc_timeout, retries());
+        while !most_count(self.keepers.set()).await {
+            if self.env.now() >= deadline {
+                return Err(Error::Unavailable("too few keepers count".into()));
+            }
+            retries.wait(&self.env).await;
+        }
+        Ok(())
     }
 
     /// What the keepers lack before `leaving` may stop, or else before the cluster is whole. A change gets a moment to end.

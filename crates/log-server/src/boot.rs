@@ -19,7 +19,7 @@ use anabranch_model::{BootId, ClusterId, Error, Lineage, LogId, Result};
 use anabranch_platform::{Disk, Env, Listener, MemoKind};
 use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, stale_registry};
 use anabranch_registry::{MarkHistory, Marks, Registry, Swap, Versioned};
-use anabranch_wire::calls::keepers::KeeperSet;
+use anabranch_wire::calls::keepers::{KeeperSet, SetNumber};
 use anabranch_wire::calls::log_server::{ConfirmedMarks, Identity, MarkNumber};
 use anabranch_wire::rpc::Registration;
 
@@ -50,6 +50,8 @@ pub struct Booted {
     pub earlier_mark: StoredMark,
     pub mark_file: MarkFile,
     pub keeper: (Keeper, KeeperFiles),
+    /// The first set after an upgrade, if that has yet to hear from this server.
+    pub awaited_in: Option<SetNumber>,
     pub registration: Registration,
 }
 
@@ -77,10 +79,11 @@ pub async fn boot(
     divide_budget(settings, &manifest, found.bytes, 0)?;
     let cluster = await_cluster_or_roll_call(registry, &settings.name, &manifest, waiting).await?;
     // A server that is tried by itself has no keepers, and never makes their files.
-    let has_keepers = match cluster {
-        Some(cluster) => registry.get_patiently::<KeeperSet>(&cluster).await?.is_some(),
-        None => true,
+    let keepers = match cluster {
+        Some(cluster) => registry.get_patiently::<KeeperSet>(&cluster).await?.map(|it| it.value),
+        None => Some(KeeperSet::default()),
     };
+    let has_keepers = keepers.is_some();
     let (manifest_bytes, max_files, shared_bytes) =
         divide_budget(settings, &manifest, found.bytes, keeper_bytes * u64::from(has_keepers))?;
     cluster.into_iter().try_for_each(|cluster| manifest.assign_to(cluster))?;
@@ -139,12 +142,18 @@ pub async fn boot(
     let earlier_mark = stored;
     let confirmed = ConfirmedMarks { own: noted.mark.number, total: marks.total() };
     let mark_file = MarkFile::allocate(&*disk).await.map_err(disk_failed)?;
-    let (kept, keeper_files) =
+    let (mut kept, mut keeper_files) =
         keeper_files.resume(disk.clone(), keeper_bytes, settings.name.clone(), noted.mark.identity.boot);
-    let keeper = (Keeper::new(kept), keeper_files);
 
     let Recovered { mut journal, index, damaged, .. } = recovered;
     gather_free_files(&folder, &mut journal, max_files).await.map_err(disk_failed)?;
+    if has_keepers {
+        open_keeper_files(&mut keeper_files, &folder, &mut journal).await.map_err(disk_failed)?;
+        // So it answers as a keeper only once it has shown that it can write as one.
+        kept.test_disk();
+    }
+    let keeper = (Keeper::new(kept), keeper_files);
+    let awaited_in = keepers.filter(|it| it.awaits(&settings.name)).map(|it| it.number);
     let identity = noted.mark.identity;
     let record = describe(settings, identity, disk.identity().await.map_err(disk_failed)?);
     let cluster = match cluster {
@@ -167,6 +176,7 @@ pub async fn boot(
         earlier_mark,
         mark_file,
         keeper,
+        awaited_in,
         registration,
     })
 }
@@ -376,6 +386,24 @@ async fn gather_free_files(folder: &Folder, journal: &mut Journal, mut max_files
         }
     }
     Ok(())
+}
+
+/// On a full disk they take their room from the journal's free files.
+async fn open_keeper_files(
+    files: &mut KeeperFiles,
+    folder: &Folder,
+    journal: &mut Journal,
+) -> io::Result<()> {
+    loop {
+        match files.open().await {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                let too_full =
+                    || io::Error::other("it is too full to be of use; make room for the keeper's files");
+                folder.remove(journal.files.take_free().ok_or_else(too_full)?).await?;
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 fn describe(settings: &Settings, identity: Identity, folder: u64) -> LogServerRecord {

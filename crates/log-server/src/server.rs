@@ -10,7 +10,7 @@ use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
 use anabranch_platform::{Disk, Env, HealthReport, Listener, Metric};
 use anabranch_registry::records::LogRecord;
 use anabranch_registry::{ForkGuard, IfStale, KnownBoots, Marks, Registry};
-use anabranch_wire::calls::keepers::GetKeeperStatus;
+use anabranch_wire::calls::keepers::{GetKeeperStatus, SetNumber};
 use anabranch_wire::calls::log_server::{
     ConfirmedMarks, GetReplicaStatus, LogServerCall, MarkNumber, Read, ReplicaStatus,
 };
@@ -68,6 +68,7 @@ pub struct LogServer {
     noted: Noted,
     mark_file: MarkFile,
     keeper_files: KeeperFiles,
+    awaited_in: Option<SetNumber>,
     registration: Registration,
 }
 
@@ -94,6 +95,7 @@ impl LogServer {
             earlier_mark,
             mark_file,
             keeper: (keeper, keeper_files),
+            awaited_in,
             registration,
         } = boot(env, disk, &registry, listener, &settings, waiting).await?;
         let (name, confirmed) = (settings.name.clone(), watch::Sender::new(confirmed));
@@ -137,6 +139,7 @@ impl LogServer {
             noted,
             mark_file,
             keeper_files,
+            awaited_in,
             registration,
         })
     }
@@ -144,8 +147,18 @@ impl LogServer {
     /// Serves until the disk fails, another process takes the server's name, or the registry proves stale.
     #[anabranch_platform::boxed]
     pub async fn serve(self, listener: Box<dyn Listener>) -> Error {
-        let Self { shared, registry, cluster, name, manifests, noted, mark_file, keeper_files, registration } =
-            self;
+        let Self {
+            shared,
+            registry,
+            cluster,
+            name,
+            manifests,
+            noted,
+            mark_file,
+            keeper_files,
+            awaited_in,
+            registration,
+        } = self;
         let env = shared.env.clone();
         let (serving, writing) = (shared.clone(), shared.clone());
         let boots = KnownBoots::follow(&env, &registry);
@@ -178,13 +191,22 @@ impl LogServer {
                     Upkeep::new(&keeping.env, &keeping.keeper, &registry, cluster, &name, &own).run().await
                 }
             });
+        let allocation = async {
+            let Err(error) = writer::allocate_files(&shared).await;
+            // However full its journal is, nothing is served until it has voted.
+            if let Some(first) = awaited_in {
+                tracing::warn!(%error, "the log server will stop once the keepers have chosen their first set");
+                shared.keeper.await_set_after(first).await;
+            }
+            error
+        };
         let stopping = Notify::new();
         let mut marks = pin!(note_marks(&shared, &registry, &name, noted, &stopping));
         let failure = tokio::select! {
             biased;
             Err(error) = writes => error,
             Err(error) = saves => error,
-            Err(error) = writer::allocate_files(&shared) => error,
+            error = allocation => error,
             Err(error) = remember_marks(&shared, &mark_file) => error,
             Err(error) = shared.folder.watch_files(&env) => error,
             Err(error) = &mut marks => return error,
@@ -210,7 +232,8 @@ fn examine(shared: &Arc<Shared>, boots: &Arc<KnownBoots>, registry: Registry) {
             (shared.state.lock().store.room(), shared.scrubber.report(shared.env.now()).unchecked_for());
         let readings =
             vec![FREE.is(room.free_bytes), ROOM.is(room.total_bytes), UNSCRUBBED.is(age.as_secs())];
-        let warnings = Vec::from_iter(registry_fault(&*boots.upgrade()?, &registry));
+        let warnings =
+            registry_fault(&*boots.upgrade()?, &registry).into_iter().chain(shared.keeper.waits()).collect();
         Some(HealthReport { readings, warnings, ..Default::default() })
     });
 }

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_model::topology::interleave_zones;
 use anabranch_model::{BootId, ClusterId, NodeName, Result};
-use anabranch_wire::calls::keepers::{KeeperSet, KeptLog, SetNumber};
+use anabranch_wire::calls::keepers::{GetKeeperStatus, KeeperSet, KeptLog, SetNumber};
+use anabranch_wire::rpc::Peer;
 
 use crate::records::{LogRecord, LogServerRecord};
 use crate::{Record, Registry, Swap, migration};
@@ -64,8 +65,36 @@ impl LogRecord {
     }
 }
 
+/// What a log server is worth as a keeper. Those who choose keepers, wait for them or count on them all go by this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fitness {
+    /// It is fit, and would serve owners as a member of the set.
+    Counts,
+    /// It has just synced a keeper's write. It is no member, has restarted, or is in the middle of a change.
+    Fit,
+    /// It runs, but its disk is full, hangs or has lost files.
+    Stuck,
+    Silent,
+}
+
+impl Fitness {
+    /// Has the server's keeper write to its disk. Checks that come together share that write.
+    pub async fn check(server: &NodeName, peer: &Peer, set: &KeeperSet) -> Self {
+        match peer.call(&GetKeeperStatus::CheckingDisk).await {
+            Ok(Some(status)) if status.counts(server, set) => Self::Counts,
+            Ok(Some(_)) => Self::Fit,
+            Ok(None) => Self::Stuck,
+            Err(_) => Self::Silent,
+        }
+    }
+
+    pub fn is_fit(self) -> bool {
+        matches!(self, Self::Counts | Self::Fit)
+    }
+}
+
 /// The best keepers among `servers`. They are on different machines, and no zone has most of them if that can be helped.
-/// The `present` ones stay where they can, and one that is draining stays only for want of three.
+/// The `present` ones stay where they can, and one that is draining is taken only for want of three.
 /// Of just two zones, the first by name has most.
 ///
 /// New ones lie far apart in the ring from which a ledger takes neighbours, so that losing a ledger loses few of them.
@@ -75,7 +104,7 @@ pub fn choose_keepers<'a>(
 ) -> BTreeMap<NodeName, BootId> {
     let mut servers = Vec::from_iter(servers);
     let staying = BTreeSet::from_iter(servers.iter().filter(|it| !it.draining).map(|it| &it.machine)).len();
-    servers.retain(|it| !it.draining || (staying < FEW_KEEPERS && present.members.contains_key(&it.name)));
+    servers.retain(|it| !it.draining || staying < FEW_KEEPERS);
     servers.sort_by_key(|it| (&it.machine, &it.name));
     let ring = interleave_zones(servers, |it| it.zone.clone());
     let [most, few] = [MOST_KEEPERS, FEW_KEEPERS].map(|size| spread(&ring, size, present));
@@ -146,6 +175,7 @@ mod tests {
             ("a1* a2* a3 b1* b2* b3*", "a1 a2 a3 b2 b3"),
             ("x1*- x2* x3* x4", "x2 x3 x4"),
             ("x1*- x2*- x3* x4-", "x1 x2 x3"),
+            ("x1* x2* x3-", "x1 x2 x3"),
         ] {
             assert_eq!(chosen(servers), expected, "{servers}");
         }

@@ -39,7 +39,7 @@ pub use anabranch_wire::calls::registry::{
 pub use backend::{Backend, MAX_VALUE_BYTES, Membership, Session, Update};
 pub use boots::KnownBoots;
 pub use fork_guard::{ForkGuard, IfStale, MarkRequirement, SessionNonce};
-pub use keepers::{MOST_KEEPERS, choose_keepers};
+pub use keepers::{Fitness, MOST_KEEPERS, choose_keepers};
 pub use known_servers::KnownServers;
 pub use levels::Finalised;
 pub use location::Location;

@@ -93,6 +93,8 @@ impl Leader {
             );
             log_servers.iter_mut().for_each(|it| it.keeper = keepers.standing_of(&it.name));
             problems.extend(too_few_keepers(&keepers));
+            let is_drained = |name| log_servers.iter().any(|it| it.name == name && it.draining);
+            problems.extend(keepers.stuck().filter(|it| !is_drained((*it).clone())).map(stuck_keeper));
             let ready = Successors { hosts: able_hosts, standbys };
             problems.extend(lacking);
             let is_new = |address| registry.members.iter().all(|(known, _)| known != address);
@@ -125,15 +127,21 @@ impl Leader {
     }
 }
 
-fn too_few_keepers(KeeperCensus { set, counting, .. }: &KeeperCensus) -> Option<Problem> {
+fn too_few_keepers(census @ KeeperCensus { set, counting, .. }: &KeeperCensus) -> Option<Problem> {
     let detail = format!(
-        "only {} of {} count, so no log can change its owner or its servers, or be truncated. Start the others, or run `{}` \
+        "only {} of {} count, so no log can change its owner or its servers, or be truncated: {}. Start the others, or run `{}` \
          for one that is gone for good",
         counting.len(),
         set.members.len(),
+        census.describe_absent(),
         LostDisk::COMMAND
     );
     (counting.len() < set.majority()).then(|| Cause::NodeDown.of("the keepers", detail))
+}
+
+fn stuck_keeper(server: &NodeName) -> Problem {
+    let detail = "its disk is full or hangs, so it cannot serve as a keeper. Clear or replace the disk";
+    Cause::NodeSick.of(format!("log server {server}"), detail)
 }
 
 /// One that has never joined, or has not been replaced, leaves logs as short of a copy as one that is down.

@@ -9,7 +9,8 @@ use anabranch_ledger::{LogClient, Preload};
 use anabranch_model::{ContainerId, LogId};
 use anabranch_platform::{Backoff, Priority, Task};
 use anabranch_wire::calls::health::Reach;
-use futures::future::try_join;
+use futures::TryFutureExt;
+use futures::future::try_join3;
 use parking_lot::Mutex;
 
 use crate::tuning::POLL_INTERVAL;
@@ -101,11 +102,16 @@ async fn follow(context: ContainerContext, logs: LogClient, id: ContainerId, sha
             report(Readiness::OutOfReach);
         }
         // The first round may take long, and so leave a long tail.
-        let first = try_join(preload.catch_up(&logs, log), prove_writes());
+        let first =
+            try_join3(preload.catch_up(&logs, log), prove_writes(), logs.require_fit_keepers().err_into());
         let mut round = futures::join!(first, logs.connect_ahead()).0.map(drop);
-        let caught_up = context.env.now();
+        let (caught_up, mut keepers_checked) = (context.env.now(), context.env.now());
         while round.is_ok() {
             round = preload.catch_up(&logs, log).await;
+            if round.is_ok() && context.env.now() >= keepers_checked + context.settings.rpc_timeout {
+                round = logs.require_fit_keepers().err_into().await;
+                keepers_checked = context.env.now();
+            }
             if round.is_ok() {
                 report(Readiness::Ready);
                 let pause = (context.env.now() - caught_up) / POLL_SHARE;

@@ -83,24 +83,25 @@ pub struct FoundKeeperFiles {
     edition: u64,
     /// The last frame, and the one before it. A crash may have come between the last and its memo.
     last: [FrameId; 2],
-    longest_bytes: u64,
+    /// Of each.
+    lengths: [u64; 2],
 }
 
 impl FoundKeeperFiles {
     /// Changes nothing on the disk.
     pub async fn read(env: &Env, disk: &dyn Disk) -> Result<Self> {
         let mut found = Self::default();
-        for name in FILE_NAMES {
+        for (index, name) in FILE_NAMES.into_iter().enumerate() {
             let file = match disk.open(name).await {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
                 opened => opened.map_err(disk_failed)?,
             };
             file.settle().await.map_err(disk_failed)?;
-            found.longest_bytes = found.longest_bytes.max(file.bytes());
+            found.lengths[index] = file.bytes();
             let bytes =
                 read_patiently(env, &*file, name, 0, file.bytes() as usize).await.map_err(disk_failed)?;
             if let Some(later) = replay(&bytes)?.filter(|it| it.edition > found.edition) {
-                found = Self { longest_bytes: found.longest_bytes, ..later };
+                found = Self { lengths: found.lengths, ..later };
             }
         }
         Ok(found)
@@ -119,26 +120,24 @@ impl FoundKeeperFiles {
     /// What each file takes of this budget.
     pub fn file_bytes(&self, budget_bytes: u64) -> u64 {
         let share = (budget_bytes / BUDGET_SHARE).clamp(FILE_BYTES.0, FILE_BYTES.1);
-        (1 << share.ilog2()).max(self.longest_bytes)
+        (1 << share.ilog2()).max(self.lengths[0]).max(self.lengths[1])
     }
 
     pub fn resume(
         self,
         disk: Arc<dyn Disk>,
-        bytes: u64,
+        wanted_bytes: u64,
         name: NodeName,
         boot: BootId,
     ) -> (KeeperState, KeeperFiles) {
-        let Self { contents, edition, last, .. } = self;
+        let Self { contents, edition, last, lengths } = self;
         let remembered = Answered::decode(disk.memo(MemoKind::Keeper)).filter(|it| last.contains(&it.0));
         let earlier =
             remembered.into_iter().flat_map(|Answered(frame, counted_as)| [BootId(frame.boot), counted_as]);
         let state = KeeperState::new(name, boot, earlier.collect(), contents);
         let (files, next) = (Vec::new(), FrameId { boot: boot.0, number: 1 });
-        (
-            state,
-            KeeperFiles { disk, files, bytes, wanted_bytes: bytes, edition, end: None, last: last[0], next },
-        )
+        let bytes = lengths[0].min(lengths[1]);
+        (state, KeeperFiles { disk, files, bytes, wanted_bytes, edition, end: None, last: last[0], next })
     }
 }
 
@@ -152,7 +151,7 @@ pub enum Room {
 
 pub struct KeeperFiles {
     disk: Arc<dyn Disk>,
-    /// Both, from the first write on.
+    /// Both, once they have been [opened](Self::open).
     files: Vec<Arc<dyn DiskFile>>,
     /// Of each.
     bytes: u64,
@@ -165,6 +164,28 @@ pub struct KeeperFiles {
 }
 
 impl KeeperFiles {
+    /// Makes the files, with their share of the budget. On a full disk it makes do with those that are there, or the smallest.
+    pub async fn open(&mut self) -> io::Result<()> {
+        let least_bytes = FILE_BYTES.0.next_multiple_of(self.disk.block_bytes() as u64);
+        // The smallest come first, since a larger one that fails may keep what room there was.
+        self.allocate(self.bytes.max(least_bytes)).await?;
+        if self.wanted_bytes > self.bytes { self.grow_if_there_is_room().await } else { Ok(()) }
+    }
+
+    async fn allocate(&mut self, bytes: u64) -> io::Result<()> {
+        let [a, b] = FILE_NAMES;
+        self.files = vec![self.disk.allocate(a, bytes).await?, self.disk.allocate(b, bytes).await?];
+        self.bytes = bytes;
+        Ok(())
+    }
+
+    async fn grow_if_there_is_room(&mut self) -> io::Result<()> {
+        match self.allocate(self.wanted_bytes).await {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+            outcome => outcome,
+        }
+    }
+
     /// Takes what is unsaved. The result must be [written](Self::write) before this is called again.
     pub fn next_frame(&mut self, state: &mut KeeperState) -> EncodedFrame {
         EncodedFrame {
@@ -186,7 +207,7 @@ impl KeeperFiles {
         self.encode(Part::Whole(contents.clone()))
     }
 
-    /// Makes the files, and makes them longer if the contents are outgrowing them. It may be tried again if the disk is full.
+    /// Makes the files longer if the contents are outgrowing them. It fails for want of room only if the frame does not fit.
     ///
     /// `take_room` asks the journal to leave so many bytes for both files, and says whether that is urgent. It is asked early,
     /// since a frame that does not fit can wait only for the journal's reserve: the rest may be full until this very write lets
@@ -200,19 +221,16 @@ impl KeeperFiles {
         if needed > self.bytes / 2 {
             self.wanted_bytes = self.wanted_bytes.max((2 * needed).next_power_of_two());
         }
-        let is_urgent = needed > self.bytes;
-        let grows = self.wanted_bytes > self.bytes
-            && match take_room(2 * self.wanted_bytes, is_urgent) {
-                Room::Left => true,
-                Room::BeingFreed => return Err(io::ErrorKind::StorageFull.into()),
-                Room::InUse => is_urgent,
-            };
-        if self.files.is_empty() || grows {
-            let (bytes, [a, b]) = (if grows { self.wanted_bytes } else { self.bytes }, FILE_NAMES);
-            self.files = vec![self.disk.allocate(a, bytes).await?, self.disk.allocate(b, bytes).await?];
-            self.bytes = bytes;
+        if self.wanted_bytes <= self.bytes {
+            return Ok(());
         }
-        Ok(())
+        let is_urgent = needed > self.bytes;
+        match take_room(2 * self.wanted_bytes, is_urgent) {
+            Room::BeingFreed => Err(io::ErrorKind::StorageFull.into()),
+            _ if is_urgent => self.allocate(self.wanted_bytes).await,
+            Room::Left => self.grow_if_there_is_room().await,
+            Room::InUse => Ok(()),
+        }
     }
 
     pub async fn write(&mut self, EncodedFrame { bytes, answered }: EncodedFrame) -> io::Result<()> {
@@ -246,7 +264,7 @@ fn replay(mut bytes: &[u8]) -> Result<Option<FoundKeeperFiles>> {
         logs.into_iter().for_each(|(log, kept)| contents.logs.entry(log).or_default().merge(kept));
         last = [id, follows];
     }
-    Ok(Some(FoundKeeperFiles { contents, edition, last, longest_bytes: 0 }))
+    Ok(Some(FoundKeeperFiles { contents, edition, last, lengths: [0; 2] }))
 }
 
 /// The folder may have moved to a disk with other blocks, so a frame is looked for at each multiple of the header's size.

@@ -13,7 +13,7 @@ use std::convert::Infallible;
 use std::io;
 
 use anabranch_platform::{Backoff, Env};
-use anabranch_wire::calls::keepers::{GetKeeperStatus, KeeperStatus};
+use anabranch_wire::calls::keepers::{GetKeeperStatus, KeeperStatus, SetNumber};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -34,6 +34,14 @@ pub struct Keeper {
     installed: Notify,
     /// It has been sealed, or another member has missed one.
     alerted: Notify,
+    /// What its disk waits for, and what a change of the set does.
+    waits: Mutex<[Option<String>; 2]>,
+}
+
+#[derive(Clone, Copy)]
+enum Waiter {
+    Disk,
+    Change,
 }
 
 impl Keeper {
@@ -44,6 +52,28 @@ impl Keeper {
             saved: watch::Sender::new(0),
             installed: Notify::new(),
             alerted: Notify::new(),
+            waits: Mutex::default(),
+        }
+    }
+
+    /// For an operator.
+    pub fn waits(&self) -> Vec<String> {
+        self.waits.lock().iter().flatten().cloned().collect()
+    }
+
+    /// Logs each new reason.
+    fn note_wait(&self, waiter: Waiter, reason: Option<String>) {
+        let reason = reason.map(|it| format!("the keeper waits for {it}"));
+        if std::mem::replace(&mut self.waits.lock()[waiter as usize], reason.clone()) != reason {
+            reason.iter().for_each(|it| tracing::warn!("{it}"));
+        }
+    }
+
+    /// Returns once it has a later set than this.
+    pub async fn await_set_after(&self, number: SetNumber) {
+        let mut saved = self.saved.subscribe();
+        while self.state.lock().contents().set.as_ref().is_none_or(|it| it.number <= number) {
+            saved.changed().await.expect("this holds the sender");
         }
     }
 
@@ -100,8 +130,13 @@ impl Keeper {
                 if error.kind() != io::ErrorKind::StorageFull {
                     return Err(error);
                 }
+                self.note_wait(
+                    Waiter::Disk,
+                    Some("room: its files must grow, and the disk or the budget is full".into()),
+                );
                 backoff.wait(env).await;
             }
+            self.note_wait(Waiter::Disk, None);
             files.write(frame).await?;
             self.saved.send_replace(changes);
         }

@@ -13,7 +13,9 @@ use std::time::{Duration, Instant};
 use anabranch_model::{ClusterId, NodeName};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::records::{LEAST_QUORUM, LogServerRecord, LostDisk};
-use anabranch_registry::{MOST_KEEPERS, MarkHistory, Registry, Revision, Watched, choose_keepers};
+use anabranch_registry::{
+    Fitness, MOST_KEEPERS, MarkHistory, Registry, Revision, WatchState, Watched, choose_keepers,
+};
 use anabranch_wire::calls::keepers::{
     Ballot, GetKeeperStatus, InstallKeepers, KeeperSet, KeeperStatus, KeptLogs, SetNumber, WatchKeeper,
 };
@@ -23,8 +25,8 @@ use futures::future::{try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 
-use super::Keeper;
 use super::change::{Change, remember_all};
+use super::{Keeper, Waiter};
 use crate::tuning::{
     KEEPER_CANDIDATES, KEEPER_CHANGE_TIMEOUT, KEEPER_FIRST_ROUNDS, KEEPER_HURRY, KEEPER_INTERVAL,
     KEEPER_REGISTRY_TIMEOUT, KEEPER_RETRY, KEEPER_TIMEOUT, KEEPER_TURN,
@@ -104,6 +106,7 @@ impl<'a> Upkeep<'a> {
             let next = self.round().await;
             if next != Next::Retry {
                 retries.reset();
+                self.keeper.note_wait(Waiter::Change, None);
             }
             let pause = retries.next_pause(self.env);
             let due = async {
@@ -280,14 +283,24 @@ impl<'a> Upkeep<'a> {
         if !remember_all(set, answered(), &lost) {
             lost = self.declared_lost(set, statuses).await;
             if !remember_all(set, answered(), &lost) {
-                tracing::debug!(voters = ?voters.keys(), ?lost, "too few keepers answer for a change");
+                self.keeper.note_wait(Waiter::Change, Some(self.describe_wait(set, statuses, &lost)));
                 return next;
             }
         }
+        self.keeper.note_wait(Waiter::Change, None);
         let is_gone = |server: &NodeName| {
             !statuses.contains_key(server)
                 && (lost.contains(server) || voters.values().all(|it| it.silent.contains(server)))
         };
+        // With an old roster it would only undo what the others do, so it then steps in for nothing but a fault.
+        let is_sealed = voters.values().any(|it| it.is_sealed);
+        let is_faulty =
+            |it: &NodeName| is_gone(it) || statuses.get(it).is_some_and(|now| !now.counts(it, set));
+        let is_unknown = |server: &NodeName| !is_gone(server) && roster.iter().all(|it| it.name != *server);
+        let lacks_registry = self.servers.view().state != WatchState::Watching;
+        if lacks_registry && (set.members.keys().any(is_unknown) || !set.members.keys().any(is_faulty)) {
+            return next;
+        }
         let (members, others): (Vec<_>, Vec<_>) =
             roster.iter().partition(|it| set.members.contains_key(&it.name));
         // One whose disk is stuck stays for want of three, as if it were draining, since it would count as soon as that works.
@@ -297,10 +310,15 @@ impl<'a> Upkeep<'a> {
         let mut fit = Vec::from_iter(members.into_iter().filter(|it| !is_gone(&it.name)).chain(&stuck));
         let could_be = choose_keepers(fit.iter().chain(&others).copied(), set);
         if !could_be.keys().all(|it| set.members.contains_key(it)) {
-            fit.extend(self.find_fit(others, if all_count { KEEPER_TIMEOUT } else { KEEPER_HURRY }).await);
+            fit.extend(
+                self.find_fit(others, set, if all_count { KEEPER_TIMEOUT } else { KEEPER_HURRY }).await,
+            );
         }
-        let members = choose_keepers(fit, set);
-        let is_sealed = voters.values().any(|it| it.is_sealed);
+        let mut members = choose_keepers(fit, set);
+        // A member's boot changes only on its own word, since the roster may be old.
+        for (server, boot) in members.iter_mut().filter(|(server, _)| !statuses.contains_key(*server)) {
+            *boot = set.members.get(server).copied().unwrap_or(*boot);
+        }
         // The new set could not be changed again without most of its own members.
         let absent = members.keys().filter(|it| set.members.contains_key(*it) && !statuses.contains_key(*it));
         // Nor may one server ever be the set, since its disk alone could then take the logs back.
@@ -320,6 +338,18 @@ impl<'a> Upkeep<'a> {
             self.unfit_since = None;
         }
         next
+    }
+
+    fn describe_wait(&self, set: &KeeperSet, statuses: &Statuses, lost: &BTreeSet<NodeName>) -> String {
+        let describe = |server: &NodeName| match statuses.get(server) {
+            Some(status) if status.is_in(set) => None,
+            Some(_) => Some(format!("{server} has yet to be given the set")),
+            None if lost.contains(server) => None,
+            None if self.stuck.contains(server) => Some(format!("the disk of {server} is full or hangs")),
+            None => Some(format!("{server} does not answer")),
+        };
+        let awaited = Vec::from_iter(set.members.keys().filter_map(describe)).join(", ");
+        format!("every other keeper, since too few are known to have kept running: {awaited}")
     }
 
     async fn announce(&self, handover: &InstallKeepers) {
@@ -343,22 +373,21 @@ impl<'a> Upkeep<'a> {
         }
     }
 
-    /// Those of a few `servers` from each zone that answer, and whose disks take writes.
+    /// Those of a few `servers` from each zone that are fit. Drained ones are tried last.
     async fn find_fit<'s>(
         &self,
         mut servers: Vec<&'s LogServerRecord>,
+        set: &KeeperSet,
         within: Duration,
     ) -> Vec<&'s LogServerRecord> {
-        servers.retain(|it| !it.draining);
-        servers.sort_by_cached_key(|it| (it.zone.clone(), self.env.random()));
+        servers.sort_by_cached_key(|it| (it.zone.clone(), it.draining, self.env.random()));
         let zones = servers.chunk_by(|a, b| a.zone == b.zone);
-        let mut sample = Vec::from_iter(zones.flat_map(|zone| zone.iter().take(KEEPER_CANDIDATES)).copied());
-        let calls = self
-            .calls(sample.iter().map(|it| &it.name), GetKeeperStatus::CheckingDisk)
-            .take_until(self.env.sleep(within));
-        let statuses = sound(calls.collect().await);
-        sample.retain(|it| statuses.contains_key(&it.name));
-        sample
+        let sample = zones.flat_map(|zone| zone.iter().take(KEEPER_CANDIDATES)).copied();
+        let check = async |server: &'s LogServerRecord| {
+            Fitness::check(&server.name, &self.peer_of(server), set).await.is_fit().then_some(server)
+        };
+        let checks = FuturesUnordered::from_iter(sample.map(check));
+        checks.filter_map(std::future::ready).take_until(self.env.sleep(within)).collect().await
     }
 
     /// No member is left to choose a successor, so the registry does. Its copies of the records are all that is left.
@@ -370,7 +399,7 @@ impl<'a> Upkeep<'a> {
         if self.declared_lost(set, &statuses).await.len() == set.members.len() {
             let roster = Vec::from_iter(self.servers.view().values().cloned());
             let others = roster.iter().filter(|it| !set.members.contains_key(&it.name)).collect();
-            let members = choose_keepers(self.find_fit(others, KEEPER_TIMEOUT).await, set);
+            let members = choose_keepers(self.find_fit(others, set, KEEPER_TIMEOUT).await, set);
             if members.len() >= LEAST_QUORUM {
                 let number = SetNumber { founding: set.number.founding + 1, changes: 0 };
                 self.env.count("keepers_founded_anew");
@@ -419,13 +448,15 @@ impl<'a> Upkeep<'a> {
         FuturesUnordered::from_iter(calls).filter_map(std::future::ready)
     }
 
-    /// Only the boot in the registry takes their calls, since any other might be a copy's.
     fn peers_of<'n>(&self, servers: impl IntoIterator<Item = &'n NodeName>) -> Vec<(NodeName, Peer)> {
         let roster = self.servers.view();
-        let peer = |LogServerRecord { name, address, identity, .. }: &LogServerRecord| {
-            (name.clone(), self.peers.node(name, address).expect_boot(identity.boot).clone())
-        };
-        servers.into_iter().filter_map(|it| roster.get(it)).map(|it| peer(&it.value)).collect()
+        let records = servers.into_iter().filter_map(|it| roster.get(it));
+        records.map(|it| (it.value.name.clone(), self.peer_of(&it.value))).collect()
+    }
+
+    /// Only the boot in the registry takes its calls, since any other might be a copy's.
+    fn peer_of(&self, LogServerRecord { name, address, identity, .. }: &LogServerRecord) -> Peer {
+        self.peers.node(name, address).expect_boot(identity.boot).clone()
     }
 }
 

@@ -40,6 +40,11 @@ impl KeeperSet {
         self.members.get(server) == Some(&boot)
     }
 
+    /// Whether this is an upgrade's first set, which counts no one, and `server` is among those that must answer.
+    pub fn awaits(&self, server: &NodeName) -> bool {
+        self.names(server, BootId(0))
+    }
+
     pub fn is_first(&self) -> bool {
         self.number.changes == 0
     }
