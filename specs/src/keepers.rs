@@ -4,6 +4,9 @@
 //! is granted any claim. Owners claim the log, read its record and store the next. Any server may restart, and one with
 //! an old or empty disk. A *change* replaces the set, by a round of Paxos among its members.
 //! An operator may declare a server lost. If it returns after all, the registry may go on showing the declaration.
+//! A disk may hang, and its keeper then votes from memory.
+//!
+//! A server may also start on a keeper's files from another history. The registry is then sound, since it is what tells them apart.
 //!
 //! The ledger model shows how a ledger is ended, given that it is the last. This one shows that an owner knows the last.
 
@@ -17,8 +20,13 @@ pub const ONE_SUCCESSOR: &str = "a set is followed by only one other";
 pub const OUTLIVES_A_CHANGE: &str = "an owner reads in one set what another stored in the last";
 pub const OUTLIVES_A_POWER_CUT: &str = "it does so after most keepers have restarted, one with a bad disk";
 pub const OUTLIVES_A_DECLARATION: &str = "a set is changed without a server that has been declared lost";
+pub const OUTLIVES_A_HUNG_DISK: &str = "a set is changed after a restart, with a vote from memory";
+pub const OUTLIVES_A_FOREIGN_SET: &str =
+    "an owner goes on in a set that came from another history without harm";
 
 const MOST_SERVERS: usize = 4;
+/// An owner and a boot of another history. The owner is later than any of this one.
+const FOREIGN: u8 = 7;
 
 /// The rules that can be taken out, one at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +49,14 @@ pub enum Rule {
     DeclarationsAreDated,
     /// A set that has shrunk to two is not changed by one of them and the server that it has dropped.
     DroppedKeepersDoNotVote,
+    /// Most keepers that have restarted do not do without the others, even if their disks hold the same.
+    AgreeingDisksProveNothing,
+    /// Votes from memory only tell what has been. Most keepers must still store the change.
+    MostVotesAreStored,
+    /// A keeper that has voted from memory counts as restarted if its process restarts before its disk has caught up.
+    MemoryVoteVoidsTheMemo,
+    /// A server refuses files that have a record of an owner that the registry does not know.
+    UnknownOwnersAreRefused,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +66,8 @@ pub struct Keepers {
     /// So many of them are the first set. With two, it has shrunk from three.
     pub first_keepers: u8,
     pub may_declare: bool,
+    pub may_hang: bool,
+    pub has_copy: bool,
     pub owners: u8,
     /// How many are attempted.
     pub changes: u8,
@@ -83,7 +101,15 @@ struct Stored {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Server {
     boot: u8,
+    /// As its memory has it.
     stored: Stored,
+    hung: Option<Hung>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+struct Hung {
+    on_disk: Stored,
+    has_voted: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -123,6 +149,10 @@ pub struct State {
     has_bad_disk: bool,
     declaration: Option<Declaration>,
     has_used_declaration: bool,
+    has_hung: bool,
+    has_used_memory: bool,
+    /// A set from another history, once a server has started with it.
+    foreign: Option<Members>,
     /// The records that owners have used, and in which set the last was read.
     used: [Set; 2],
     read_in: u8,
@@ -134,20 +164,47 @@ pub enum Disk {
     Own,
     Old,
     Empty,
+    /// It has a set that is later than any of this history, with this record.
+    Foreign(Set),
 }
 
 /// Each call reaches some servers at once. One that gets too few answers may be made again.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
-    Claim { owner: u8, set: u8, reaches: Set },
-    Store { owner: u8, set: u8, reaches: Set },
-    Prepare { change: u8, set: u8, reaches: Set, leaves_out: u8 },
-    Accept { change: u8, reaches: Set },
-    Install { change: u8, server: u8 },
+    Claim {
+        owner: u8,
+        set: u8,
+        reaches: Set,
+    },
+    Store {
+        owner: u8,
+        set: u8,
+        reaches: Set,
+    },
+    Prepare {
+        change: u8,
+        set: u8,
+        reaches: Set,
+        leaves_out: u8,
+    },
+    Accept {
+        change: u8,
+        reaches: Set,
+    },
+    Install {
+        change: u8,
+        server: u8,
+    },
     CopyDisk(u8),
     Restart(u8, Disk),
     Declare(u8),
     Return,
+    Hang(u8),
+    Recover(u8),
+    /// The machine keeps running, and with it the memo.
+    RestartProcess(u8),
+    /// The server that has the foreign set gives it to another, as it would any later one.
+    HandOver(u8),
 }
 
 impl Kept {
@@ -180,6 +237,21 @@ impl State {
         reaches.iter().all(is_taker).then_some(reaches)
     }
 
+    /// Those of `servers` whose disks take writes.
+    fn storing(&self, servers: Set) -> Set {
+        servers.iter().filter(|it| self.servers[usize::from(*it)].hung.is_none()).collect()
+    }
+
+    fn note_vote(&mut self, server: u8) -> &mut Stored {
+        self.servers[usize::from(server)].hung.iter_mut().for_each(|it| it.has_voted = true);
+        self.stored(server)
+    }
+
+    /// The last record that has been used, which a sound registry has.
+    fn registered(&self) -> Set {
+        self.used[0].max(self.used[1])
+    }
+
     fn away(&self) -> Option<u8> {
         self.declaration.filter(|it| !it.has_returned).map(|it| it.server)
     }
@@ -197,6 +269,7 @@ impl Keepers {
     fn serve(&self, state: &State, set: Members, reaches: Set, owner: u8) -> Option<Set> {
         state.takers(set, reaches, |server, stored| {
             set.servers.contains(server)
+                && state.servers[usize::from(server)].hung.is_none()
                 && (state.has_kept_running(server, set) || !self.has(Rule::RestartsDoNotCount))
                 && (stored.successor.is_none() || !self.has(Rule::AcceptingSeals))
                 && (stored.log.claim <= owner || !self.has(Rule::ClaimsFence))
@@ -205,8 +278,13 @@ impl Keepers {
 
     /// Whether one of those that `answered` must remember all that most members have stored.
     fn remember_all(&self, state: &State, set: Members, answered: Set) -> bool {
-        let is_trusted =
-            |it: &u8| state.has_kept_running(*it, set) || !self.has(Rule::AllAnswerAfterRestarts);
+        let stored = |it: u8| state.servers[usize::from(it)].stored;
+        let is_trusted = |it: &u8| {
+            let all_agree = answered.iter().all(|other| stored(other) == stored(*it));
+            state.has_kept_running(*it, set)
+                || !self.has(Rule::AllAnswerAfterRestarts)
+                || (all_agree && !self.has(Rule::AgreeingDisksProveNothing))
+        };
         let is_believed = |declaration: &Declaration| {
             let is_later = |it: u8| declaration.boots[usize::from(it)] == state.servers[usize::from(it)].boot;
             answered.iter().all(is_later) || !self.has(Rule::DeclarationsAreDated)
@@ -214,6 +292,12 @@ impl Keepers {
         let lost = state.declaration.filter(is_believed).map(|it| it.server);
         set.is_majority(answered.iter().filter(is_trusted).count())
             || set.servers.iter().all(|it| answered.contains(it) || lost == Some(it))
+    }
+
+    fn is_quorum(&self, state: &State, set: Members, answered: Set) -> bool {
+        let storing = state.storing(answered);
+        let is_stored = set.is_majority(storing.len()) || !self.has(Rule::MostVotesAreStored);
+        self.remember_all(state, set, storing) || (is_stored && self.remember_all(state, set, answered))
     }
 
     fn voters(&self, state: &State, set: Members, reaches: Set, change: u8) -> Option<Set> {
@@ -232,6 +316,7 @@ impl Keepers {
         }
         if set.is_majority(reaches.len()) {
             record = if self.has(Rule::KeepersAreAsked) { record } else { Set::default() };
+            record = if self.has_copy { record.max(state.registered()) } else { record };
             record.insert(owner);
             (state.owners[usize::from(owner)], state.read_in) = (Owner::Storing(record), set.number);
         }
@@ -244,7 +329,9 @@ impl Keepers {
             let log = &mut state.stored(server).log;
             *log = log.merge(Kept { claim: owner, record });
         }
-        if set.is_majority(reaches.len()) {
+        // A sound registry refuses the record once a later owner has claimed the log.
+        let is_superseded = self.has_copy && owner == 0 && state.owners[1] != Owner::Idle;
+        if set.is_majority(reaches.len()) && !is_superseded {
             (state.owners[usize::from(owner)], state.used[usize::from(owner)]) = (Owner::Done, record);
             state.stored_in = if owner == 0 { set.number } else { state.stored_in };
         }
@@ -254,10 +341,10 @@ impl Keepers {
     fn prepare(&self, state: &mut State, change: u8, set: Members, reaches: Set, out: u8) -> Option<()> {
         require(state.changes[usize::from(change)] == Change::Idle)?;
         let answered = self.voters(state, set, reaches, change)?;
-        require(self.remember_all(state, set, answered))?;
+        require(self.is_quorum(state, set, answered))?;
         let mut accepted = None;
         for server in answered.iter() {
-            let stored = state.stored(server);
+            let stored = state.note_vote(server);
             (stored.promised, accepted) = (change, accepted.max(stored.successor));
         }
         let servers = (0..self.servers).filter(|it| *it != out).collect();
@@ -272,11 +359,12 @@ impl Keepers {
         let answered = self.voters(state, set, reaches, change)?;
         let mut log = Kept::default();
         for server in answered.iter() {
-            let stored = state.stored(server);
+            let stored = state.note_vote(server);
             (stored.promised, stored.successor) = (change, Some((change, next)));
             log = log.merge(stored.log);
         }
-        if self.remember_all(state, set, answered) {
+        if self.is_quorum(state, set, answered) {
+            state.has_used_memory |= !self.remember_all(state, set, state.storing(answered));
             let log = if self.has(Rule::RecordsAreHandedOver) { log } else { Kept::default() };
             state.changes[usize::from(change)] = Change::Chosen(next, log);
             let running = answered.iter().filter(|it| state.has_kept_running(*it, set)).count();
@@ -290,7 +378,8 @@ impl Keepers {
 
     fn restart(&self, state: &mut State, server: u8, disk: Disk) -> Option<()> {
         require(state.restarts() < self.restarts)?;
-        state.servers[usize::from(server)].boot += 1;
+        let Server { boot, stored, hung } = &mut state.servers[usize::from(server)];
+        (*boot, *stored) = (*boot + 1, hung.take().map_or(*stored, |it| it.on_disk));
         require(
             disk == Disk::Own
                 || (state.away().is_none() && !std::mem::replace(&mut state.has_bad_disk, true)),
@@ -301,7 +390,26 @@ impl Keepers {
             Disk::Old => *state.stored(server) = state.copy.take().filter(|it| it.0 == server)?.1,
             // Another member soon tells it of the set, and may know nothing more.
             Disk::Empty => *state.stored(server) = Stored { set, ..Stored::default() },
+            Disk::Foreign(record) => {
+                require(!record.contains(FOREIGN) || !self.has(Rule::UnknownOwnersAreRefused))?;
+                require(record >= state.registered())?;
+                let boots = [FOREIGN; MOST_SERVERS];
+                let set = Members { number: self.changes + 1, servers: Set::from_iter(0..3), boots };
+                let log = Kept { claim: 0, record };
+                *state.stored(server) = Stored { set: Some(set), log, ..Stored::default() };
+                state.foreign = Some(set);
+                state.sets.push(set);
+            }
         }
+        Some(())
+    }
+
+    fn restart_process(&self, state: &mut State, server: u8) -> Option<()> {
+        let Server { stored, hung, .. } = &mut state.servers[usize::from(server)];
+        if hung.as_ref()?.has_voted && self.has(Rule::MemoryVoteVoidsTheMemo) {
+            return self.restart(state, server, Disk::Own);
+        }
+        *stored = hung.take()?.on_disk;
         Some(())
     }
 }
@@ -347,6 +455,15 @@ impl Model for Keepers {
         if self.may_declare {
             actions.extend([Action::Declare(0), Action::Return]);
         }
+        if self.may_hang {
+            actions.extend([Action::Hang(2), Action::Recover(2), Action::RestartProcess(2)]);
+        }
+        if self.has_copy {
+            let records = [Set::default(), Set::from_iter([0]), Set::from_iter([FOREIGN])];
+            let possible = records.into_iter().filter(|it| it.contains(FOREIGN) || *it <= state.registered());
+            actions.extend(possible.map(|record| Action::Restart(1, Disk::Foreign(record))));
+            actions.extend([0, 2].map(Action::HandOver));
+        }
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -378,6 +495,19 @@ impl Model for Keepers {
                 state.declaration = Some(Declaration { server, boots, has_returned: false });
             }
             Action::Return => state.declaration.as_mut().filter(|it| !it.has_returned)?.has_returned = true,
+            Action::Hang(server) => {
+                require(!std::mem::replace(&mut state.has_hung, true))?;
+                let Server { stored, hung, .. } = &mut state.servers[usize::from(server)];
+                *hung = Some(Hung { on_disk: *stored, has_voted: false });
+            }
+            Action::Recover(server) => _ = state.servers[usize::from(server)].hung.take()?,
+            Action::RestartProcess(server) => self.restart_process(&mut state, server)?,
+            Action::HandOver(server) => {
+                let (foreign, giver) = (state.foreign?, *state.stored(1));
+                let stored = state.stored(server);
+                require(giver.set == Some(foreign) && stored.set < giver.set)?;
+                *stored = Stored { set: giver.set, log: giver.log, ..Stored::default() };
+            }
         }
         Some(state)
     }
@@ -388,14 +518,22 @@ impl Model for Keepers {
         }
         vec![
             Property::<Self>::always(ONE_HISTORY, |_, State { used: [first, second], .. }| {
-                first.len() == 0 || second.len() == 0 || second.contains(0)
+                let is_own = !first.contains(FOREIGN) && !second.contains(FOREIGN);
+                is_own && (first.len() == 0 || second.len() == 0 || second.contains(0))
             }),
             Property::<Self>::always(ONE_SUCCESSOR, |_, state| {
-                state.sets.iter().zip(0..).all(|(set, number)| set.number == number)
+                state.foreign.is_some()
+                    || state.sets.iter().zip(0..).all(|(set, number)| set.number == number)
             }),
             Property::<Self>::sometimes(OUTLIVES_A_CHANGE, |_, state| outlives_a_change(state)),
             Property::<Self>::sometimes(OUTLIVES_A_DECLARATION, |_, state| {
                 outlives_a_change(state) && state.has_used_declaration
+            }),
+            Property::<Self>::sometimes(OUTLIVES_A_HUNG_DISK, |_, state| {
+                outlives_a_change(state) && state.has_used_memory
+            }),
+            Property::<Self>::sometimes(OUTLIVES_A_FOREIGN_SET, |_, state| {
+                outlives_a_change(state) && state.foreign.is_some_and(|it| state.read_in > it.number)
             }),
             Property::<Self>::sometimes(OUTLIVES_A_POWER_CUT, |_, state| {
                 let restarted =

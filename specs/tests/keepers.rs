@@ -5,6 +5,8 @@ const RESTARTS: Keepers = Keepers {
     servers: 3,
     first_keepers: 3,
     may_declare: false,
+    may_hang: false,
+    has_copy: false,
     owners: 2,
     changes: 1,
     restarts: 2,
@@ -63,4 +65,31 @@ fn a_set_of_two_forks_if_the_server_that_it_has_dropped_may_stand_in() {
     SHRUNK.holds(&[]);
     Keepers { owners: 2, changes: 1, may_declare: true, ..SHRUNK }.holds(&[OUTLIVES_A_DECLARATION]);
     Keepers { without: Some(Rule::DroppedKeepersDoNotVote), ..SHRUNK }.breaks(ONE_SUCCESSOR);
+}
+
+#[test]
+fn no_log_goes_back_though_a_keeper_whose_disk_hangs_votes_from_memory() {
+    let hanging = Keepers { may_hang: true, ..RESTARTS };
+    hanging.holds(&[OUTLIVES_A_HUNG_DISK]);
+    Keepers { without: Some(Rule::MemoryVoteVoidsTheMemo), ..hanging }.breaks(ONE_HISTORY);
+}
+
+#[test]
+fn the_set_forks_unless_most_keepers_store_a_change_that_one_votes_for_from_memory() {
+    let hanging = Keepers { may_hang: true, owners: 0, changes: 2, restarts: 3, ..RESTARTS };
+    hanging.holds(&[]);
+    Keepers { without: Some(Rule::MostVotesAreStored), ..hanging }.breaks(ONE_SUCCESSOR);
+}
+
+#[test]
+fn a_keepers_files_from_another_history_replace_the_log_unless_they_are_refused() {
+    let copied = Keepers { has_copy: true, restarts: 1, ..RESTARTS };
+    copied.holds(&[OUTLIVES_A_FOREIGN_SET]);
+    Keepers { without: Some(Rule::UnknownOwnersAreRefused), ..copied }.breaks(ONE_HISTORY);
+}
+
+/// That is why two servers of three do not go on by themselves after a power cut.
+#[test]
+fn a_log_goes_back_if_two_restarted_keepers_do_without_the_third_because_their_disks_agree() {
+    Keepers { without: Some(Rule::AgreeingDisksProveNothing), ..RESTARTS }.breaks(ONE_HISTORY);
 }
