@@ -18,7 +18,7 @@ use std::sync::Arc;
 use anabranch_model::{BootId, ClusterId, Error, Lineage, LogId, Result};
 use anabranch_platform::{Disk, Env, Listener, MemoKind};
 use anabranch_registry::records::{JournalMark, LogRecord, LogServerRecord, stale_registry};
-use anabranch_registry::{MarkHistory, Marks, Registry, Swap, Versioned};
+use anabranch_registry::{MarkHistory, Marks, Objection, Registry, Swap, Versioned};
 use anabranch_wire::calls::keepers::{KeeperSet, SetNumber};
 use anabranch_wire::calls::log_server::{ConfirmedMarks, Identity, MarkNumber};
 use anabranch_wire::rpc::Registration;
@@ -108,6 +108,7 @@ pub async fn boot(
     found_mark.iter().for_each(|mark| history.add(mark));
     marks.require(&settings.name, stored.confirmed)?;
     require_same_history(&mut stored, &manifest, &history)?;
+    Objection::require_none(registry, &settings.name).await?;
     let is_other_disk = found_mark.is_some_and(|mark| !manifest.boots.contains(&mark.identity.boot));
     if is_other_disk {
         start.rejoin(&manifest, listener, None).await?;

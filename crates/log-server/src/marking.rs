@@ -66,7 +66,7 @@ struct Marker<'a> {
     /// The session in which the registry was last found current.
     checked_in: Option<Session>,
     last_contact: Moment,
-    /// When the server last got the registry back after an [`ABSENCE`].
+    /// When the server last got the registry back, in another session or after an [`ABSENCE`].
     back_at: Option<Moment>,
 }
 
@@ -138,7 +138,7 @@ impl Marker<'_> {
         }
         marks.require(self.name, ConfirmedMarks { own: self.noted.mark.number, total })?;
         let now = Moment::now(&self.shared.env);
-        if now.since(self.last_contact) > ABSENCE {
+        if now.since(self.last_contact) > ABSENCE || self.checked_in.is_some_and(|it| Some(it) != session) {
             self.back_at = Some(now);
         }
         (self.checked_in, self.last_contact) = (session, now);
@@ -149,10 +149,12 @@ impl Marker<'_> {
         let (before, now) = (*self.shared.confirmed.borrow(), Moment::now(&self.shared.env));
         let lasting = &mut self.shared.state.lock().lasting_mark;
         let was_lasting = *lasting;
-        if confirmed.own != before.own && self.back_at.is_none_or(|back| now.since(back) >= ABSENCE) {
-            *lasting = StoredMark { confirmed, boot: Some(self.noted.mark.identity.boot) };
+        if self.back_at.is_none_or(|back| now.since(back) >= ABSENCE) {
+            if confirmed.own != before.own {
+                *lasting = StoredMark { confirmed, boot: Some(self.noted.mark.identity.boot) };
+            }
+            lasting.confirmed.total = lasting.confirmed.total.max(self.published);
         }
-        lasting.confirmed.total = lasting.confirmed.total.max(self.published);
         if confirmed != before {
             self.last_contact = now;
         }
@@ -188,7 +190,8 @@ pub async fn require_current_registry(
     Ok(marks)
 }
 
-/// A boot's first mark is not stored, nor those just after a time without the registry, when calls that were held up arrive.
+/// A boot's first mark is not stored, nor those just after a time without the registry, when calls that were held up arrive
+/// and another server may yet [object](anabranch_registry::Objection) to it.
 /// A total is stored only with a mark, or once a busy server has published it, since starts raise it too.
 /// So a server that could not tell that a registry was stale, and has done nothing on it but
 /// come back, still accepts the right one.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
 use anabranch_platform::{Disk, Env, HealthReport, Listener, Metric};
 use anabranch_registry::records::LogRecord;
-use anabranch_registry::{ForkGuard, IfStale, KnownBoots, Marks, Registry};
+use anabranch_registry::{ForkGuard, IfStale, KnownBoots, Marks, Objection, Registry};
 use anabranch_wire::calls::keepers::{GetKeeperStatus, SetNumber};
 use anabranch_wire::calls::log_server::{
     ConfirmedMarks, GetReplicaStatus, LogServerCall, MarkNumber, Read, ReplicaStatus,
@@ -202,6 +202,12 @@ impl LogServer {
         };
         let stopping = Notify::new();
         let mut marks = pin!(note_marks(&shared, &registry, &name, noted, &stopping));
+        let tell_others = async |error: Error| {
+            if matches!(error, Error::Damaged(_)) {
+                env.timeout(LAST_MARK_PATIENCE, shared.fork_guard.object(&name, boot)).await;
+            }
+            error
+        };
         let failure = tokio::select! {
             biased;
             Err(error) = writes => error,
@@ -209,9 +215,10 @@ impl LogServer {
             error = allocation => error,
             Err(error) = remember_marks(&shared, &mark_file) => error,
             Err(error) = shared.folder.watch_files(&env) => error,
-            Err(error) = &mut marks => return error,
-            error = shared.fork_guard.run(IfStale::Stop) => return error,
-            Err(error) = truncate_unsurveyed(&shared, &registry, &name) => return error,
+            Err(error) = &mut marks => return tell_others(error).await,
+            error = shared.fork_guard.run(IfStale::Stop) => return tell_others(error).await,
+            Err(error) = truncate_unsurveyed(&shared, &registry, &name) => return tell_others(error).await,
+            Err(error) = heed_objections(&registry, &name) => return error,
             never = server.run(listener) => match never {},
             never = upkeep => match never {},
             never = compact_files(&shared) => match never {},
@@ -444,6 +451,15 @@ impl State {
     fn take_unsurveyed(&mut self) -> BTreeSet<LogId> {
         let pinning: BTreeSet<_> = self.store.journal.files.full().flat_map(|file| file.logs()).collect();
         &pinning - &std::mem::take(&mut self.surveyed)
+    }
+}
+
+async fn heed_objections(registry: &Registry, name: &NodeName) -> Result<Infallible> {
+    let mut objections = registry.follow::<Objection>();
+    loop {
+        if !objections.next().await.records.is_empty() {
+            Objection::require_none(registry, name).await?;
+        }
     }
 }
 

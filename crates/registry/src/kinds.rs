@@ -45,4 +45,5 @@ pub(crate) fn visit_kinds(kinds: &mut impl KindVisitor) {
     kinds.add::<Waiting<HostAnswer>>();
     kinds.add::<Waiting<ControllerAnswer>>();
     kinds.add::<crate::quotas::QuotaRecord>();
+    kinds.add::<crate::Objection>();
 }

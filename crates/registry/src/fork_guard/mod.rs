@@ -13,7 +13,7 @@ mod verdict;
 
 use std::sync::Arc;
 
-use anabranch_model::{Address, ClusterId, Error, Result};
+use anabranch_model::{Address, BootId, ClusterId, Error, NodeName, Result};
 use anabranch_platform::Backoff;
 use anabranch_wire::calls::log_server::{FindNonce, NonceSearch};
 use anabranch_wire::rpc::{PeerSettings, Peers};
@@ -27,7 +27,7 @@ use self::gate::Stranger;
 use self::verdict::{Tally, Verdict};
 use crate::records::{LogServerRecord, LostDisk, Salvage};
 use crate::tuning::{FORK_CHECK_PAUSE, FORK_CHECK_SAMPLE, FORK_CHECK_TIMEOUT, SURVIVORS_WAIT};
-use crate::{Marks, Record, Registry, Session, Watched};
+use crate::{Marks, Objection, Record, Registry, Session, Watched};
 
 /// The last nonce that the node at an address has written, to find out who shares its registry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +99,11 @@ impl ForkGuard {
                 Err(error) = self.check(stranger, if_stale) => return error,
             }
         }
+    }
+
+    /// For a log server that has found the registry stale, and so may never have been let through to it.
+    pub async fn object(&self, server: &NodeName, boot: BootId) -> Result<()> {
+        Objection::make(&self.unguarded, server, boot).await
     }
 
     /// A log server's answer to another node's check.
