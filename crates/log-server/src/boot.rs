@@ -153,7 +153,7 @@ pub async fn boot(
         // So it answers as a keeper only once it has shown that it can write as one.
         kept.test_disk();
     }
-    let keeper = (Keeper::new(kept), keeper_files);
+    let keeper = (Keeper::new(kept, disk.clone()), keeper_files);
     let awaited_in = keepers.filter(|it| it.awaits(&settings.name)).map(|it| it.number);
     let identity = noted.mark.identity;
     let record = describe(settings, identity, disk.identity().await.map_err(disk_failed)?);

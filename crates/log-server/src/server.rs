@@ -353,6 +353,12 @@ impl Shared {
             LogServerCall::ChangeKeepers(Inbound { request, responder, .. }) => {
                 self.answer_as_keeper(responder, |it| it.vote(request))
             }
+            LogServerCall::VoteFromMemory(Inbound { request, responder, .. }) => {
+                let vote = self.keeper.vote_from_memory(request.0);
+                responder.finish(
+                    vote.map_err(|error| Error::Unavailable(format!("it cannot clear its memo: {error}"))),
+                )
+            }
             LogServerCall::InstallKeepers(Inbound { request, responder, .. }) => {
                 self.answer_as_keeper(responder, |it| it.install(request))
             }

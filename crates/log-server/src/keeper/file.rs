@@ -233,12 +233,13 @@ impl KeeperFiles {
         }
     }
 
-    pub async fn write(&mut self, EncodedFrame { bytes, answered }: EncodedFrame) -> io::Result<()> {
+    /// Gives the memo that names the frame.
+    pub async fn write(&mut self, EncodedFrame { bytes, answered }: EncodedFrame) -> io::Result<Memo> {
         let offset = self.end.expect("an edition has begun");
         (self.end, self.last) = (Some(offset + bytes.len() as u64), self.next);
         self.next.number += 1;
         self.files[(self.edition % 2) as usize].write_synced(offset, bytes).await?;
-        self.disk.set_memo(MemoKind::Keeper, answered.encode())
+        Ok(answered.encode())
     }
 
     fn encode(&self, part: Part) -> AlignedBuffer {

@@ -11,9 +11,10 @@ mod upkeep;
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
 
-use anabranch_platform::{Backoff, Env};
-use anabranch_wire::calls::keepers::{GetKeeperStatus, KeeperStatus, SetNumber};
+use anabranch_platform::{Backoff, Disk, Env, Memo, MemoKind};
+use anabranch_wire::calls::keepers::{ChangeKeepers, GetKeeperStatus, KeeperStatus, SetNumber, Vote};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -27,6 +28,8 @@ use crate::tuning::DISK_CHECK_TIMEOUT;
 
 pub struct Keeper {
     state: Mutex<KeeperState>,
+    /// Its memo is changed only under the lock on the state.
+    disk: Arc<dyn Disk>,
     has_unsaved: Notify,
     /// How many of the state's changes are on the disk.
     saved: watch::Sender<u64>,
@@ -45,9 +48,10 @@ enum Waiter {
 }
 
 impl Keeper {
-    pub fn new(state: KeeperState) -> Self {
+    pub fn new(state: KeeperState, disk: Arc<dyn Disk>) -> Self {
         Self {
             state: Mutex::new(state),
+            disk,
             has_unsaved: Notify::new(),
             saved: watch::Sender::new(0),
             installed: Notify::new(),
@@ -79,6 +83,28 @@ impl Keeper {
 
     /// Takes a step at once, and gives its result once all that it has seen is on the disk.
     pub fn step<T, F: FnOnce(&mut KeeperState) -> T>(&self, step: F) -> impl Future<Output = T> + use<T, F> {
+        let ((result, changes), mut saved) = (self.apply(step), self.saved.subscribe());
+        async move {
+            if saved.wait_for(|saved| *saved >= changes).await.is_err() {
+                return std::future::pending().await;
+            }
+            result
+        }
+    }
+
+    /// Until the disk has the vote, a restart of the process must count as one on an old disk. So the memo is cleared.
+    pub fn vote_from_memory(&self, change: ChangeKeepers) -> io::Result<Option<Vote>> {
+        let vote = |state: &mut KeeperState| {
+            self.disk.set_memo(MemoKind::Keeper, Memo::default())?;
+            let vote = state.vote(change);
+            state.told_unsaved = state.changes();
+            Ok(vote)
+        };
+        self.apply(vote).0
+    }
+
+    /// Also gives how many changes the result rests on.
+    fn apply<T>(&self, step: impl FnOnce(&mut KeeperState) -> T) -> (T, u64) {
         let state = &mut *self.state.lock();
         let number = |state: &KeeperState| state.contents().set.as_ref().map(|it| it.number);
         let (before, result) = (number(state), step(state));
@@ -88,16 +114,10 @@ impl Keeper {
         if state.contents().accepted.is_some() {
             self.alerted.notify_one();
         }
-        let (changes, mut saved) = (state.changes(), self.saved.subscribe());
-        if changes > *saved.borrow() {
+        if state.changes() > *self.saved.borrow() {
             self.has_unsaved.notify_one();
         }
-        async move {
-            if saved.wait_for(|saved| *saved >= changes).await.is_err() {
-                return std::future::pending().await;
-            }
-            result
-        }
+        (result, state.changes())
     }
 
     pub async fn status(&self, env: &Env, request: GetKeeperStatus) -> Option<KeeperStatus> {
@@ -137,7 +157,11 @@ impl Keeper {
                 backoff.wait(env).await;
             }
             self.note_wait(Waiter::Disk, None);
-            files.write(frame).await?;
+            let memo = files.write(frame).await?;
+            let state = self.state.lock();
+            if changes >= state.told_unsaved {
+                self.disk.set_memo(MemoKind::Keeper, memo)?;
+            }
             self.saved.send_replace(changes);
         }
     }

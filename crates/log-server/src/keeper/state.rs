@@ -32,6 +32,8 @@ pub struct KeeperState {
     contents: Contents,
     unsaved: Unsaved,
     changes: u64,
+    /// How many of those its last vote from memory rested on.
+    pub told_unsaved: u64,
     pub silent: BTreeSet<NodeName>,
 }
 
@@ -44,6 +46,7 @@ impl KeeperState {
             contents,
             unsaved: Unsaved::default(),
             changes: 0,
+            told_unsaved: 0,
             silent: BTreeSet::new(),
         }
     }

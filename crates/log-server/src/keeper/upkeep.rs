@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use anabranch_model::{ClusterId, NodeName};
+use anabranch_model::{BootId, ClusterId, Level, NodeName};
 use anabranch_platform::{Backoff, Env};
 use anabranch_registry::records::{LEAST_QUORUM, LogServerRecord, LostDisk};
 use anabranch_registry::{
@@ -25,7 +25,7 @@ use futures::future::{try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 
-use super::change::{Change, remember_all};
+use super::change::{Change, is_quorum};
 use super::{Keeper, Waiter};
 use crate::tuning::{
     KEEPER_CANDIDATES, KEEPER_CHANGE_TIMEOUT, KEEPER_FIRST_ROUNDS, KEEPER_HURRY, KEEPER_INTERVAL,
@@ -278,11 +278,12 @@ impl<'a> Upkeep<'a> {
             return next;
         }
 
-        let answered = || voters.iter().map(|(server, it)| (*server, it.boot));
-        let mut lost = BTreeSet::new();
-        if !remember_all(set, answered(), &lost) {
-            lost = self.declared_lost(set, statuses).await;
-            if !remember_all(set, answered(), &lost) {
+        let stored = BTreeMap::from_iter(voters.iter().map(|(server, it)| (*server, it.boot)));
+        let (mut lost, mut remembering) = (BTreeSet::new(), BTreeMap::new());
+        if !is_quorum(set, &stored, &remembering, &lost) {
+            (lost, remembering) =
+                (self.declared_lost(set, statuses).await, self.able_to_vote_from_memory(set));
+            if !is_quorum(set, &stored, &remembering, &lost) {
                 self.keeper.note_wait(Waiter::Change, Some(self.describe_wait(set, statuses, &lost)));
                 return next;
             }
@@ -329,7 +330,8 @@ impl<'a> Upkeep<'a> {
             tracing::debug!(?members, ?lost, "trying to change the keepers");
             let round = voters.values().map(|it| it.promised.round).max().unwrap_or_default() + 1;
             let ballot = Ballot { round, nonce: self.env.random() };
-            let change = Change { set, peers: self.peers_of(statuses.keys()), lost: &lost, ballot };
+            let (peers, stuck) = (self.peers_of(statuses.keys()), self.peers_of(remembering.into_keys()));
+            let change = Change { set, peers, stuck, lost: &lost, ballot };
             if let Some(handover) =
                 self.env.timeout(KEEPER_CHANGE_TIMEOUT, change.run(members)).await.flatten()
             {
@@ -338,6 +340,16 @@ impl<'a> Upkeep<'a> {
             self.unfit_since = None;
         }
         next
+    }
+
+    /// The members whose disks are stuck, each with the boot that it has if it has kept running.
+    fn able_to_vote_from_memory<'s>(&self, set: &'s KeeperSet) -> BTreeMap<&'s NodeName, BootId> {
+        let is_able = |server| self.stuck.contains(server) && self.env.level().is_at_least(Level(4));
+        set.members
+            .iter()
+            .filter(|(server, _)| is_able(*server))
+            .map(|(server, boot)| (server, *boot))
+            .collect()
     }
 
     fn describe_wait(&self, set: &KeeperSet, statuses: &Statuses, lost: &BTreeSet<NodeName>) -> String {

@@ -1,7 +1,7 @@
 //! What is asked of *keepers*: the few log servers that keep each log's record, by majority.
 //!
 //! The calls belong to the [log server's service](super::log_server). A keeper answers only once all that its answer rests on
-//! is on its disk. `specs/src/keepers.rs` models the protocol.
+//! is on its disk, but for [`VoteFromMemory`]. `specs/src/keepers.rs` models the protocol.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -161,6 +161,10 @@ pub struct ChangeKeepers {
     /// `None` in the first phase. A member that accepts one is sealed.
     pub successor: Option<KeeperSet>,
 }
+
+/// For a member whose disk is stuck. It answers at once, so its vote tells what it remembers, and does not count as stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VoteFromMemory(pub ChangeKeepers);
 
 /// A member refuses a change, and gives none, if it has another set or has promised a later ballot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

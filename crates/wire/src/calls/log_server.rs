@@ -13,7 +13,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::calls::keepers::{
-    ChangeKeepers, GetKeeperStatus, InstallKeepers, KeepLog, KeeperStatus, Kept, Vote, WatchKeeper,
+    ChangeKeepers, GetKeeperStatus, InstallKeepers, KeepLog, KeeperStatus, Kept, Vote, VoteFromMemory,
+    WatchKeeper,
 };
 use crate::rpc::Registration;
 
@@ -38,6 +39,7 @@ crate::service! {
         42: ChangeKeepers -> Option<Vote>,
         43: InstallKeepers -> (),
         44: WatchKeeper -> (),
+        45: VoteFromMemory -> Option<Vote>,
     }
 }
 
