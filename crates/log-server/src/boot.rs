@@ -233,6 +233,11 @@ impl Start<'_> {
                 );
                 files.ignore_contents();
             }
+            Provenance::Ahead(evidence) => {
+                return Err(stale_registry(format!(
+                    "{evidence}. Or else, if the other log servers run with it, the data folder is from another history of the cluster"
+                )));
+            }
             Provenance::Foreign(evidence) => return Err(another_history(evidence)),
         }
         Ok(())

@@ -85,3 +85,21 @@ impl Change<'_> {
         Some(votes)
     }
 }
+
+#[test]
+fn votes_from_memory_count_only_beside_a_majority_that_is_stored() {
+    let [a, b, c] = ["a", "b", "c"].map(|it| it.parse::<NodeName>().unwrap());
+    let set =
+        KeeperSet { members: [&a, &b, &c].map(|it| (it.clone(), BootId(1))).into(), ..KeeperSet::default() };
+    let suffice = |stored: &[(&NodeName, BootId)], remembered: &[(&NodeName, BootId)]| {
+        is_quorum(
+            &set,
+            &stored.iter().copied().collect(),
+            &remembered.iter().copied().collect(),
+            &BTreeSet::new(),
+        )
+    };
+    let (running, restarted, stuck) = ((&a, BootId(1)), (&b, BootId(2)), (&c, BootId(1)));
+    assert!(suffice(&[running, restarted], &[stuck]));
+    assert!(!suffice(&[running, restarted], &[]) && !suffice(&[running], &[stuck]));
+}

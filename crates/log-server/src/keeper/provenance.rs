@@ -8,8 +8,8 @@
 //! | --- | --- |
 //! | neither the registry nor the manifest has the boot that wrote them | left over, and ignored |
 //! | their set has the published one's number, and other members | foreign |
-//! | the registry has that boot, and has their set, a later one, or one that names this disk | its own |
-//! | they have a record of an owner that the registry does not know | foreign |
+//! | the registry has that boot, and has their set, a later one, or one that names a boot that this disk had had by then | its own |
+//! | they have a record of an owner that the registry does not know | foreign, or the registry is stale |
 //! | their set is later than the published one, and lacks an owner that the registry knows | foreign |
 //! | anything else | its own |
 //!
@@ -17,7 +17,7 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_model::{BootId, LogId, NodeName};
+use anabranch_model::{BootId, LogId, NodeName, OwnerEpoch};
 use anabranch_registry::MarkHistory;
 use anabranch_registry::records::LogRecord;
 use anabranch_wire::calls::keepers::{Claim, KeeperSet};
@@ -29,7 +29,8 @@ pub enum Provenance {
     Own,
     /// The rest of the folder has been put back over them, to before they were written.
     LeftOver,
-    /// With the evidence.
+    /// They are from the registry's future, or from a history that has gone on from its past. With the evidence.
+    Ahead(String),
     Foreign(String),
 }
 
@@ -52,33 +53,43 @@ impl KnownHistory<'_> {
         }
         let Some(set) = &contents.set else { return Provenance::Own };
         let is_later = set.number > self.published.number;
-        let names_disk =
-            self.published.members.get(self.server).is_some_and(|it| self.disk_boots.contains(it));
-        let evidence = if set.number == self.published.number && set != self.published {
-            Some(format!("its set {} of keepers is not the one that the registry has", set.number))
-        } else if is_known && (!is_later || names_disk) {
-            None
-        } else if let Some(log) = self.find_unknown_owner(contents) {
-            Some(format!(
-                "its keeper has a record of log {log} from an owner that the registry does not know"
-            ))
-        } else {
-            let missed = self.find_missed_owner(contents).filter(|_| is_later);
-            missed
-                .map(|log| format!("its set {} of keepers never had the last owner of log {log}", set.number))
-        };
-        evidence.map_or(Provenance::Own, Provenance::Foreign)
+        let mut boots_until_then = self.disk_boots.iter().skip_while(|it| **it != writer);
+        let names_disk = boots_until_then.any(|it| self.published.names(self.server, *it));
+        if set.number == self.published.number && set != self.published {
+            return Provenance::Foreign(format!(
+                "its set {} of keepers is not the one that the registry has",
+                set.number
+            ));
+        }
+        if is_known && (!is_later || names_disk) {
+            return Provenance::Own;
+        }
+        if let Some((log, epoch)) = self.find_unknown_owner(contents) {
+            let evidence =
+                format!("this disk has a record of log {log} from an owner that the registry does not know");
+            let is_ahead = self.records.get(&log).is_none_or(|it| epoch > it.version.claim.epoch);
+            return if is_ahead { Provenance::Ahead(evidence) } else { Provenance::Foreign(evidence) };
+        }
+        match self.find_missed_owner(contents).filter(|_| is_later) {
+            Some(log) => Provenance::Foreign(format!(
+                "its set {} of keepers never had the last owner of log {log}",
+                set.number
+            )),
+            None => Provenance::Own,
+        }
     }
 
     /// The registry's present owner may have written to the keepers alone. A record that is older than the registry's is never used.
-    fn find_unknown_owner(&self, contents: &Contents) -> Option<LogId> {
+    fn find_unknown_owner(&self, contents: &Contents) -> Option<(LogId, OwnerEpoch)> {
         let is_known = |log, claim: Claim| {
-            self.records
-                .get(log)
-                .is_some_and(|it| claim <= it.version.claim || claim.nonce == it.owner.claim.0)
+            self.records.get(log).is_some_and(|it| {
+                claim.epoch < it.version.claim.epoch
+                    || [it.version.claim.nonce, it.owner.claim.0].contains(&claim.nonce)
+            })
         };
         let mut kept = contents.logs.iter().filter(|(_, it)| !it.record.is_empty());
-        kept.find(|(log, it)| !is_known(log, it.version.claim)).map(|(log, _)| *log)
+        kept.find(|(log, it)| !is_known(log, it.version.claim))
+            .map(|(log, it)| (*log, it.version.claim.epoch))
     }
 
     fn find_missed_owner(&self, contents: &Contents) -> Option<LogId> {
@@ -89,7 +100,7 @@ impl KnownHistory<'_> {
 
 #[cfg(test)]
 mod tests {
-    use anabranch_model::{Lineage, OwnerEpoch};
+    use anabranch_model::Lineage;
     use anabranch_registry::records::{JournalMark, Owner};
     use anabranch_wire::calls::keepers::{KeptLog, RecordVersion, SetNumber};
     use anabranch_wire::calls::log_server::{Identity, MarkNumber};
@@ -137,6 +148,7 @@ mod tests {
         {
             Provenance::Own => "own",
             Provenance::LeftOver => "left over",
+            Provenance::Ahead(_) => "ahead",
             Provenance::Foreign(_) => "foreign",
         }
     }
@@ -150,11 +162,12 @@ mod tests {
             (SHARED, SHARED, 9, 9, "own"),
             (SHARED, SHARED, 9, 1, "own"),
             (OF_ANOTHER_DISK, SHARED, 4, 9, "own"),
-            (OF_ANOTHER_DISK, SHARED, 9, 9, "foreign"),
+            (OF_ANOTHER_DISK, SHARED, 9, 9, "ahead"),
+            (UNKNOWN, SHARED, 9, 9, "ahead"),
             (OF_ANOTHER_DISK, SHARED, 9, 1, "foreign"),
             (OF_ANOTHER_DISK, SHARED, 9, 5, "own"),
-            (SHARED, UNKNOWN, 4, 9, "foreign"),
-            (SHARED, UNKNOWN, 5, 9, "foreign"),
+            (SHARED, UNKNOWN, 4, 9, "ahead"),
+            (SHARED, UNKNOWN, 5, 9, "ahead"),
             (SHARED, UNKNOWN, 9, 1, "foreign"),
             (SHARED, UNKNOWN, 5, 1, "own"),
             (SHARED, UNKNOWN, 9, 5, "own"),
