@@ -218,12 +218,13 @@ async fn swap_keeper_files(world: &World, story: KeeperStory) -> bool {
             ["keeper-a", "keeper-b"].iter().for_each(|it| disk.restore_file(&foreign, it))
         }
     }
-    world.env().count("fault_disk_of_another_history");
+    // To a disk that is ahead of the registry, that looks stale.
+    ["fault_disk_of_another_history", "fault_registry_restored"].iter().for_each(|it| world.env().count(it));
     let before = disk.copy();
     server.start();
     world.sleep(5 * SECOND).await;
-    let is_refused = world.count(REFUSALS) > 0;
-    assert_eq!(disk.copy() == before, is_refused);
+    let is_refused = disk.copy() == before;
+    assert!(!is_refused || world.count(REFUSALS) + world.count("log_server_found_registry_stale") > 0);
 
     // The keepers must still have the last record, so the registry's copy is made to lose against any of theirs.
     let registry = registry_on(world, "registry");

@@ -4,6 +4,8 @@
 //! clusters crash meanwhile. Afterwards the original must have every event, and once it is claimed and emptied, none of
 //! its objects may be left.
 //!
+//! One of the original's log servers may then be started on the copy's disk, or with the copy's keeper's files among its own.
+//!
 //! In half of the seeds no host looks for copies, so nothing protects the original but its objects' names and the rule
 //! for deleting them. In the others, a copy that can be found out must be.
 
@@ -48,6 +50,8 @@ pub const COPIES: Scenario = Scenario {
         "copy_deleted_a_stream",
         "copy_was_claimed",
         COPY_REFUSED,
+        "log_server_refused_its_disk",
+        "keeper_files_ignored",
     ],
     must_reach_in_a_soak: &[],
 };
@@ -132,6 +136,7 @@ async fn run(world: World) {
     env.sleep(SECOND / 2).await;
 
     original.recover(rng).await;
+    original.mix_up_disks(&mut world.rng_for("disk of the copy")).await;
     original.audit().await;
     original.require_deletion_of(&own_objects).await;
 }
@@ -294,6 +299,34 @@ impl Original {
             .await;
         self.tier_one_more_event(rng).await;
         self.deployment.finish("a claim", DeletionClaim::make(&self.deployment.registry(), true)).await;
+    }
+
+    /// A server that refuses the copy's disk gets its own back.
+    async fn mix_up_disks(&self, rng: &mut Rng) {
+        let (world, servers) = (self.deployment.world(), &self.deployment.cluster.log_servers);
+        let server = rng.pick(servers);
+        let (disk, copys) =
+            (server.node.disk(), world.node(&format!("copy-{}", server.name())).disk().copy());
+        server.lose_power();
+        let own = disk.copy();
+        match rng.u8(..3) {
+            0 => {}
+            1 => disk.restore(&copys),
+            _ => ["keeper-a", "keeper-b"].iter().for_each(|it| disk.restore_file(&copys, it)),
+        }
+        // The copy's disk may have more marks than this registry, which then looks stale to it.
+        ["fault_disk_of_another_history", "fault_registry_restored"]
+            .iter()
+            .for_each(|it| world.env().count(it));
+        let refusals =
+            || world.count("log_server_refused_its_disk") + world.count("log_server_found_registry_stale");
+        server.start();
+        world.sleep(3 * SECOND).await;
+        if refusals() > 0 {
+            server.lose_power();
+            disk.restore(&own);
+            server.start();
+        }
     }
 
     /// The hosts restart first, so that nothing is read from a cache, and get time to delete what they take for garbage.
