@@ -15,6 +15,8 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [ledger-protocol](ledger-protocol.md): four rules that differ from BookKeeper's, and why.
 - [ledger-model](ledger-model.md): what a model of that protocol found.
 - [keepers](keepers.md): why a few log servers hold each log's record, and what that costs.
+- [one-history](one-history.md): how a start tells a keeper's files from another history's, and who speaks up when log servers have gone back.
+- [fit-keepers](fit-keepers.md): full, hung and drained keepers, votes from memory, and when two log servers of three are not enough.
 - [etcd-election](etcd-election.md): why etcd's election is short, and why takeovers still wait for it.
 - [etcd-at-scale](etcd-at-scale.md): why 150 hosts swamped etcd, and what a lost zone still asks of it.
 - [where-the-time-goes](where-the-time-goes.md): twice the peak on 30 and 150 separate hosts, phase by phase.

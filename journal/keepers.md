@@ -59,7 +59,7 @@ A takeover still calls etcd five times in turn. [Its election is short enough](e
 ## What is left
 
 - With three log servers, [one that returns just as another goes](bugs/1831-two-of-three-servers-are-not-enough.md) is not enough. That is by design.
-- A keeper whose disk hangs cannot be declared lost until it is stopped.
+- A keeper whose disk hangs cannot be declared lost until it is stopped. It now [votes from memory](fit-keepers.md), so that is seldom needed.
 - Only a storm of its own has a registry whose members diverge, and it has one log and no hosts. The general storms must end in progress, which a diverged registry need not allow.
 - The model has no sets of five, no new founding, and no [restart of only a process](bugs/1903-two-killed-servers-wait-for-the-third.md).
 
