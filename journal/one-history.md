@@ -41,7 +41,7 @@ No rule can keep the events if nothing has them. But three witnesses were ignore
 
 - **The machine's memory.** The keeper's memo had no room, and 0.4.0 must still read it, so the journal has a second one. It counts only if the registry has not gone back too, or a whole cluster could no longer be put back on running machines.
 - **A running owner.** Stopping it would be wrong twice: its memory has the only copy, and its successor would believe the servers and end the log early. Writing the entries back would mean keeping all that is not truncated a second time. The state and the events are in memory already, so it takes a snapshot and tiers.
-  Only the snapshot holds writers up, so this needs no storage. Entries that were in flight are acknowledged before it, and so is whatever comes before the last of the ledger's servers has answered.
+  Only the snapshot holds writers up, so this needs no storage. Entries that were in flight are acknowledged before it.
 - **The storage.** Listing before every takeover would make failover need it. So it is listed only if a quorum of the last ledger has restarted. That is judged from the record, and nothing is logged first, or the host's own restart would have cleared the doubt.
   A storage that gives no listing in 10 s is done without, since progress is promised without it.
 

@@ -25,7 +25,7 @@ pub fn is_about(mark: &JournalMark, manifest: &Manifest) -> bool {
 /// registry. This is in the disk's [memo](Disk::memo), so it shows any old copy unless the machine has rebooted too.
 pub struct Synced {
     pub boot: BootId,
-    /// The server's mark at the time.
+    /// The server's last mark.
     pub mark: MarkNumber,
     pub position: Position,
 }

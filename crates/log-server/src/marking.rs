@@ -17,6 +17,7 @@ use anabranch_registry::{MarkTotal, Marks, Registry, Revision, Session, Watched}
 use anabranch_wire::calls::log_server::ConfirmedMarks;
 use tokio::sync::{Notify, watch};
 
+use crate::folder::disk_failed;
 use crate::mark::{MarkFile, Noted, StoredMark, name_taken};
 use crate::mark_total::{Marked, covers, publish_totals};
 use crate::server::Shared;
@@ -120,6 +121,13 @@ impl Marker<'_> {
         }
         let began = self.shared.env.now();
         self.noted.advance(self.registry, self.name, durable).await?;
+        let (boot, mark) = (self.noted.mark.identity.boot, self.noted.mark.number);
+        self.shared
+            .update(|state| {
+                state.memo_mark = mark;
+                self.shared.note_synced(state, boot)
+            })
+            .map_err(disk_failed)?;
         let took = (self.shared.env.now() - began).min(ABSENCE);
         Ok(Some(Marked { revision: self.noted.revision, took }))
     }

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_model::{ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
+use anabranch_model::{BootId, ClusterId, Error, LedgerNumber, LogId, NodeName, Result};
 use anabranch_platform::{Disk, Env, HealthReport, Listener, Metric};
 use anabranch_registry::records::LogRecord;
 use anabranch_registry::{ForkGuard, IfStale, KnownBoots, Marks, Objection, Registry};
@@ -25,7 +26,7 @@ use crate::disk_check::{WriteCount, require_sound_disk};
 use crate::failed_reads::FailedReads;
 use crate::folder::{Folder, Manifests, disk_failed};
 use crate::keeper::{Keeper, KeeperFiles, KeeperState, Room, Upkeep};
-use crate::mark::{MarkFile, Noted, StoredMark};
+use crate::mark::{MarkFile, Noted, StoredMark, Synced};
 use crate::marking::{note_marks, remember_marks, require_current_registry};
 use crate::membership::AskingOtherServers;
 use crate::queue::{Queue, Writer};
@@ -110,6 +111,7 @@ impl LogServer {
                 sync_group: SyncGroup::default(),
                 lasting_mark: earlier_mark,
                 stored_mark: earlier_mark.confirmed.own,
+                memo_mark: noted.mark.number,
                 queue: Queue::default(),
                 surveyed: BTreeSet::new(),
             }),
@@ -278,6 +280,8 @@ pub(crate) struct State {
     pub lasting_mark: StoredMark,
     /// The last of those that has reached the disk.
     pub stored_mark: MarkNumber,
+    /// The last mark that the registry has taken.
+    pub memo_mark: MarkNumber,
     queue: Queue,
     /// Since the registry was last consulted.
     surveyed: BTreeSet<LogId>,
@@ -301,6 +305,15 @@ impl Shared {
             self.compaction_wanted.notify_one();
         }
         result
+    }
+
+    /// It takes the `state` so that no note can overtake a later one.
+    pub fn note_synced(&self, state: &State, boot: BootId) -> io::Result<()> {
+        self.folder.note_synced(&Synced {
+            boot,
+            mark: state.memo_mark,
+            position: state.store.journal.durable(),
+        })
     }
 
     fn handle(self: &Arc<Self>, call: LogServerCall, boots: &Arc<KnownBoots>, registry: &Registry) {

@@ -9,7 +9,6 @@ use anabranch_platform::Timing;
 
 use crate::folder::Manifests;
 use crate::journal::Job;
-use crate::mark::Synced;
 use crate::rate_limit::RateLimit;
 use crate::server::Shared;
 
@@ -36,8 +35,7 @@ pub async fn write_jobs(shared: &Shared, manifests: &Manifests, boot: BootId) ->
                 shared.update(|state| {
                     state.store.journal.note_pace(bytes, shared.env.now() - taken);
                     state.store.note_written(batch);
-                    let (mark, position) = (state.store.confirmed.own, state.store.journal.durable());
-                    shared.folder.note_synced(&Synced { boot, mark, position })
+                    shared.note_synced(state, boot)
                 })?;
                 shared.batch_written.notify_one();
             }

@@ -69,10 +69,8 @@ fn a_whole_cluster_may_be_put_back_on_machines_that_have_kept_running() {
         append(&log, "first").await;
         let (snapshots, registry) = (take_snapshots(cluster).await, cluster.registry_store.copy());
         world.heal();
-        for _ in 0..10 {
-            append(&log, "later").await;
-            world.sleep(SECOND).await;
-        }
+        append(&log, "later").await;
+        world.sleep(10 * SECOND).await;
         cluster.processes().iter().for_each(|it| it.crash());
         cluster.registry_store.restore(&registry);
         put_back(cluster, &snapshots);
@@ -98,6 +96,29 @@ fn a_running_owner_saves_from_its_memory_what_all_servers_have_lost() {
         assert!(world.count("log_hole_found") > 0);
         deployment.hosts().iter().for_each(restart);
         assert_eq!(rig.audit().await, 3 * KEYS as usize);
+    });
+}
+
+#[test]
+fn an_owner_takes_no_data_while_only_a_silent_server_can_have_what_two_have_lost() {
+    World::run(0, async |world| {
+        let scene = Scene::start(&world, 3).await;
+        let log = scene.own(&scene.client("owner").await, 1).await;
+        let snapshots = take_snapshots(&scene.cluster).await;
+        append(&log, "on one server").await;
+        world.sleep(SECOND / 20).await;
+        scene.cluster.log_servers[..2].iter().for_each(|it| it.lose_power());
+        world.heal();
+        world.cut(&scene.server(2).node, &world.node("owner"));
+        for (server, snapshot) in scene.cluster.log_servers[..2].iter().zip(&snapshots) {
+            server.node.disk().restore(snapshot);
+            server.start();
+        }
+        world.sleep(10 * SECOND).await;
+        assert!(log.allowance(0).is_none() && log.progress().lost_before.is_some());
+        world.heal();
+        world.sleep(10 * SECOND).await;
+        assert!(log.allowance(0).is_some() && log.progress().lost_before.is_none());
     });
 }
 
