@@ -13,7 +13,7 @@ The proposer asked for a write, the census passed over whoever failed that, and 
 | --- | --- |
 | Drop it after some seconds | [Tried before](keepers.md#wrong-guesses). The log then stops when that disk recovers and another hangs. |
 | Let it vote from memory like any other | The model forks the set: it forgets its vote in a restart, and a change that one disk has stored is lost with that disk. |
-| Also require that most members store their votes | The model takes a log back. Its process restarts, finds the last frame that its memo names, counts again, and serves an owner in the set that it had sealed. |
+| Also require that most members store their votes | The model takes a log back. Its process restarts, finds the last frame that its memo names, counts again, and serves an owner in the set that it had sealed. The model missed that until such a vote could come earlier than the others. |
 | **Also clear its memo until the disk has the vote** | Chosen. The model holds. |
 
 A vote does two jobs. It tells what has been, for which memory is enough, and it binds the future, for which a majority of disks is. Such votes are asked for only when a change cannot do without them.

@@ -27,6 +27,8 @@ pub const OUTLIVES_A_FOREIGN_SET: &str =
 const MOST_SERVERS: usize = 4;
 /// An owner and a boot of another history. The owner is later than any of this one.
 const FOREIGN: u8 = 7;
+/// The keepers are alike, so it is always this one whose disk hangs.
+const HANGS: u8 = 2;
 
 /// The rules that can be taken out, one at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -124,7 +126,8 @@ enum Owner {
 enum Change {
     #[default]
     Idle,
-    Prepared(Members, Members),
+    /// With the records of a vote from memory that has come before the others.
+    Prepared(Members, Members, Option<Kept>),
     Chosen(Members, Kept),
 }
 
@@ -200,7 +203,7 @@ pub enum Action {
     Declare(u8),
     Return,
     Hang(u8),
-    Recover(u8),
+    AcceptEarly(u8),
     /// The machine keeps running, and with it the memo.
     RestartProcess(u8),
     /// The server that has the foreign set gives it to another, as it would any later one.
@@ -350,21 +353,30 @@ impl Keepers {
         let servers = (0..self.servers).filter(|it| *it != out).collect();
         let own = Members { number: set.number + 1, servers, boots: state.servers.map(|it| it.boot) };
         let next = accepted.filter(|_| self.has(Rule::AcceptedSuccessorsStand)).map_or(own, |it| it.1);
-        state.changes[usize::from(change)] = Change::Prepared(set, next);
+        state.changes[usize::from(change)] = Change::Prepared(set, next, None);
         Some(())
     }
 
     fn accept(&self, state: &mut State, change: u8, reaches: Set) -> Option<()> {
-        let Change::Prepared(set, next) = state.changes[usize::from(change)] else { return None };
-        let answered = self.voters(state, set, reaches, change)?;
-        let mut log = Kept::default();
+        let Change::Prepared(set, next, early) = state.changes[usize::from(change)] else { return None };
+        let mut answered = self.voters(state, set, reaches, change)?;
+        require(early.is_none() || !answered.contains(HANGS))?;
+        let mut log = early.unwrap_or_default();
         for server in answered.iter() {
             let stored = state.note_vote(server);
             (stored.promised, stored.successor) = (change, Some((change, next)));
             log = log.merge(stored.log);
         }
-        if self.is_quorum(state, set, answered) {
-            state.has_used_memory |= !self.remember_all(state, set, state.storing(answered));
+        // The proposer goes by what an early voter was when it voted.
+        let mut seen = state.clone();
+        if early.is_some() {
+            let hung = Some(Hung { on_disk: Stored::default(), has_voted: true });
+            let voter = &mut seen.servers[usize::from(HANGS)];
+            (voter.boot, voter.hung) = (set.boots[usize::from(HANGS)], hung);
+            answered.insert(HANGS);
+        }
+        if self.is_quorum(&seen, set, answered) {
+            state.has_used_memory |= !self.remember_all(&seen, set, seen.storing(answered));
             let log = if self.has(Rule::RecordsAreHandedOver) { log } else { Kept::default() };
             state.changes[usize::from(change)] = Change::Chosen(next, log);
             let running = answered.iter().filter(|it| state.has_kept_running(*it, set)).count();
@@ -373,6 +385,17 @@ impl Keepers {
                 state.sets.push(next);
             }
         }
+        Some(())
+    }
+
+    /// A stored vote binds from then on, so it is enough to take those together. One from memory may be forgotten in between.
+    fn accept_early(&self, state: &mut State, change: u8) -> Option<()> {
+        let Change::Prepared(set, next, None) = state.changes[usize::from(change)] else { return None };
+        self.voters(state, set, Set::from_iter([HANGS]), change)?;
+        require(state.servers[usize::from(HANGS)].hung.is_some() && state.has_kept_running(HANGS, set))?;
+        let stored = state.note_vote(HANGS);
+        (stored.promised, stored.successor) = (change, Some((change, next)));
+        state.changes[usize::from(change)] = Change::Prepared(set, next, Some(stored.log));
         Some(())
     }
 
@@ -456,7 +479,8 @@ impl Model for Keepers {
             actions.extend([Action::Declare(0), Action::Return]);
         }
         if self.may_hang {
-            actions.extend([Action::Hang(2), Action::Recover(2), Action::RestartProcess(2)]);
+            actions.extend([Action::Hang(HANGS), Action::RestartProcess(HANGS)]);
+            actions.extend((0..self.changes).map(Action::AcceptEarly));
         }
         if self.has_copy {
             let records = [Set::default(), Set::from_iter([0]), Set::from_iter([FOREIGN])];
@@ -500,7 +524,7 @@ impl Model for Keepers {
                 let Server { stored, hung, .. } = &mut state.servers[usize::from(server)];
                 *hung = Some(Hung { on_disk: *stored, has_voted: false });
             }
-            Action::Recover(server) => _ = state.servers[usize::from(server)].hung.take()?,
+            Action::AcceptEarly(change) => self.accept_early(&mut state, change)?,
             Action::RestartProcess(server) => self.restart_process(&mut state, server)?,
             Action::HandOver(server) => {
                 let (foreign, giver) = (state.foreign?, *state.stored(1));

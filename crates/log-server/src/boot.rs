@@ -96,12 +96,7 @@ pub async fn boot(
     }
 
     let synced = Synced::decode(disk.memo(MemoKind::Journal));
-    let read_mark = async || {
-        let mut mark = registry.get_patiently::<JournalMark>(&settings.name).await?;
-        mark.iter_mut().for_each(|it| synced.extend(&mut it.value));
-        Ok::<_, Error>(mark)
-    };
-    let found_mark = read_mark().await?.map(|it| it.value);
+    let found_mark = start.read_mark(&synced).await?.map(|it| it.value);
     let mut stored = MarkFile::read(env, &*disk).await.map_err(disk_failed)?;
     let (marks, mut history) =
         futures::try_join!(Marks::read(registry), MarkHistory::read(registry, &settings.name))?;
@@ -117,7 +112,7 @@ pub async fn boot(
     let folder = Folder::open(disk.clone()).await.map_err(disk_failed)?;
     let mut recovered = recover(env, &folder, manifest, Position(marked)).await.map_err(disk_failed)?;
     // A namesake that cannot be reached from here may have made another mark meanwhile.
-    let mark = read_mark().await?;
+    let mark = start.read_mark(&synced).await?;
     let (journal, latest) = (&recovered.journal, mark.as_ref().map(|it| it.value));
     let is_behind =
         latest.is_some_and(|it| is_about(&it, &journal.manifest) && journal.durable().0 < it.position);
@@ -129,18 +124,10 @@ pub async fn boot(
         start.rejoin(&journal.manifest, listener, last_host.filter(|_| !is_behind)).await?;
         recovered.may_be_old = true;
     }
-    let mut records = BTreeMap::new();
-    for (log, Versioned { value: record, .. }) in registry.list_patiently::<LogRecord>().await?.entries {
-        let (log, start) = (log.parse::<LogId>()?, record.log_start());
-        require_known_ledgers(&mut recovered.index, log, &record)?;
-        recovered.index.log(log).truncate(start);
-        recovered.journal.files.truncate(log, start);
-        records.insert(log, record);
-    }
+    let records = apply_log_records(registry, &mut recovered).await?;
     start.vet_keeper_files(&mut keeper_files, &recovered.journal.manifest, &history, &records).await?;
     let manifests = found.allocate(&*disk, manifest_bytes).await.map_err(disk_failed)?;
     let noted = settle_lineage(env, registry, &manifests, &mut recovered, mark, history, stored).await?;
-    let earlier_mark = stored;
     let confirmed = ConfirmedMarks { own: noted.mark.number, total: marks.total() };
     let mark_file = MarkFile::allocate(&*disk).await.map_err(disk_failed)?;
     let (mut kept, mut keeper_files) =
@@ -153,8 +140,6 @@ pub async fn boot(
         // So it answers as a keeper only once it has shown that it can write as one.
         kept.test_disk();
     }
-    let keeper = (Keeper::new(kept, disk.clone()), keeper_files);
-    let awaited_in = keepers.filter(|it| it.awaits(&settings.name)).map(|it| it.number);
     let identity = noted.mark.identity;
     let record = describe(settings, identity, disk.identity().await.map_err(disk_failed)?);
     let cluster = match cluster {
@@ -174,10 +159,10 @@ pub async fn boot(
         manifests,
         noted,
         confirmed,
-        earlier_mark,
+        earlier_mark: stored,
         mark_file,
-        keeper,
-        awaited_in,
+        keeper: (Keeper::new(kept, disk), keeper_files),
+        awaited_in: keepers.filter(|it| it.awaits(&settings.name)).map(|it| it.number),
         registration,
     })
 }
@@ -195,6 +180,12 @@ impl Start<'_> {
         let Some(cluster) = self.cluster else { return Ok(Predecessor::Gone) };
         require_no_twin(self.env, self.registry, cluster, self.settings, manifest, listener, self.waiting)
             .await
+    }
+
+    async fn read_mark(&self, synced: &Synced) -> Result<Option<Versioned<JournalMark>>> {
+        let mut mark = self.registry.get_patiently::<JournalMark>(&self.settings.name).await?;
+        mark.iter_mut().for_each(|it| synced.extend(&mut it.value));
+        Ok(mark)
     }
 
     /// Waits until the disk that the server last ran on is not needed.
@@ -265,6 +256,22 @@ fn another_history(evidence: String) -> Error {
          {evidence}. Nothing has been changed. Check --registry and --data-dir, and see \"A disk from another history\" in \
          the runbook"
     ))
+}
+
+/// Checks the journal against each log's record, and lets go of what that has truncated.
+async fn apply_log_records(
+    registry: &Registry,
+    recovered: &mut Recovered,
+) -> Result<BTreeMap<LogId, LogRecord>> {
+    let mut records = BTreeMap::new();
+    for (log, Versioned { value: record, .. }) in registry.list_patiently::<LogRecord>().await?.entries {
+        let (log, start) = (log.parse::<LogId>()?, record.log_start());
+        require_known_ledgers(&mut recovered.index, log, &record)?;
+        recovered.index.log(log).truncate(start);
+        recovered.journal.files.truncate(log, start);
+        records.insert(log, record);
+    }
+    Ok(records)
 }
 
 /// An owner's first ledger is in the registry before it has any entry. One that it rolls to need not be.
