@@ -13,12 +13,13 @@ Keepers exist to overrule the registry, so nothing compared their files with it.
 | Refuse them unless the registry knows their writer | It passes the four tests, and has two faults. The original's boots are known to a copy that was made while they ran. And one start on a stale registry would make all keepers refuse the right one, which is [bug 1741](bugs/1741-starts-spoil-the-newest-registry.md) again. |
 | **Refuse them if they would change what the registry says, and it cannot vouch for them** | Chosen. `keeper/provenance.rs` has the table. |
 
-Harm needs a record that outranks the registry's, or a set that outranks the published one. The registry vouches for those if it knows the writer, and its set names a boot that the disk had had by then. After a fork it does not, since every server has restarted.
+Harm needs a record that outranks the registry's, or a set that outranks the published one. The registry vouches for those if it knows the writer, and their set goes on from its own: some member has the same boot in both, or a later one that it knows. After a fork none has, since every server has restarted.
 Files that it cannot vouch for are still used if they know each log by the same owner as it does. That is what a run on a stale registry leaves, since no owner gets anywhere there.
 
 No format changes, so it holds for the files of 0.4.0. A keeper of 0.4.0 does not check its own, so the protection is whole only once every log server runs 0.5.0.
 
 **Wrong guesses.** The published boot was first looked for anywhere in the manifest. The new storm's seventh seed put a later history's keeper's files beside a current manifest, and the log went back.
+At first only the server's own boot could show that a set followed the published one. Seed 23 of `init` then refused a sound disk, which was new in a set that had yet to be published.
 And every refusal first blamed the disk. Four older tests showed that a stale registry looks the same, so a disk whose record is ahead now names both.
 
 ## A registry that has lost a moment

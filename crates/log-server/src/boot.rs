@@ -206,14 +206,22 @@ impl Start<'_> {
         &self,
         files: &mut FoundKeeperFiles,
         manifest: &Manifest,
-        marks: &MarkHistory,
+        own: &MarkHistory,
         records: &BTreeMap<LogId, LogRecord>,
     ) -> Result<()> {
         let Some(writer) = files.writer() else { return Ok(()) };
         let published = self.registry.get_patiently::<KeeperSet>(&manifest.cluster).await?;
         let published = &published.map(|it| it.value).unwrap_or_default();
         let (server, disk_boots) = (&manifest.server, &manifest.boots);
-        match (KnownHistory { server, disk_boots, marks, records, published })
+        let mut marks = BTreeMap::from([(server.clone(), own.clone())]);
+        let is_later = files.contents.set.as_ref().is_some_and(|it| it.number > published.number);
+        for member in published.members.keys().filter(|it| is_later && *it != server) {
+            let mut history = MarkHistory::read(self.registry, member).await?;
+            let mark = self.registry.get_patiently::<JournalMark>(member).await?;
+            mark.iter().for_each(|it| history.add(&it.value));
+            marks.insert(member.clone(), history);
+        }
+        match (KnownHistory { server, disk_boots, marks: &marks, records, published })
             .provenance(writer, &files.contents)
         {
             Provenance::Own => {}

@@ -45,6 +45,11 @@ impl MarkHistory {
         self.0.iter().any(|(it, _)| *it == boot)
     }
 
+    /// Whether it has `boot`, and `other` did not come after that.
+    pub fn is_no_earlier(&self, boot: BootId, other: BootId) -> bool {
+        self.0.iter().find(|(it, _)| [boot, other].contains(it)).is_some_and(|(it, _)| *it == boot)
+    }
+
     /// The last mark from before `boot` began. A boot that is not here is taken for the latest.
     pub fn last_before(&self, boot: BootId) -> MarkNumber {
         let place = self.0.iter().position(|(it, _)| *it == boot).map_or(0, |it| it + 1);

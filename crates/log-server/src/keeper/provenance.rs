@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | neither the registry nor the manifest has the boot that wrote them | left over, and ignored |
 //! | their set has the published one's number, and other members | foreign |
-//! | the registry has that boot, and has their set, a later one, or one that names a boot that this disk had had by then | its own |
+//! | the registry has that boot, and has their set, a later one, or one that theirs follows | its own |
 //! | they have a record of an owner that the registry does not know | foreign, or the registry is stale |
 //! | their set is later than the published one, and lacks an owner that the registry knows | foreign |
 //! | anything else | its own |
@@ -39,7 +39,8 @@ pub struct KnownHistory<'a> {
     pub server: &'a NodeName,
     /// As the manifest lists them.
     pub disk_boots: &'a [BootId],
-    pub marks: &'a MarkHistory,
+    /// The server's own, and those of the published set's members if its files have a later set.
+    pub marks: &'a BTreeMap<NodeName, MarkHistory>,
     pub records: &'a BTreeMap<LogId, LogRecord>,
     pub published: &'a KeeperSet,
 }
@@ -47,21 +48,19 @@ pub struct KnownHistory<'a> {
 impl KnownHistory<'_> {
     /// Of files that `writer` was the last to change.
     pub fn provenance(&self, writer: BootId, contents: &Contents) -> Provenance {
-        let is_known = self.marks.has(writer);
+        let is_known = self.marks[self.server].has(writer);
         if !is_known && !self.disk_boots.contains(&writer) {
             return Provenance::LeftOver;
         }
         let Some(set) = &contents.set else { return Provenance::Own };
         let is_later = set.number > self.published.number;
-        let mut boots_until_then = self.disk_boots.iter().skip_while(|it| **it != writer);
-        let names_disk = boots_until_then.any(|it| self.published.names(self.server, *it));
         if set.number == self.published.number && set != self.published {
             return Provenance::Foreign(format!(
                 "its set {} of keepers is not the one that the registry has",
                 set.number
             ));
         }
-        if is_known && (!is_later || names_disk) {
+        if is_known && (!is_later || self.follows_published(set, writer)) {
             return Provenance::Own;
         }
         if let Some((log, epoch)) = self.find_unknown_owner(contents) {
@@ -77,6 +76,18 @@ impl KnownHistory<'_> {
             )),
             None => Provenance::Own,
         }
+    }
+
+    /// Every server restarts in a fork. So a set that has been published since names only boots that the other history lacks, and
+    /// that came after all which the two share.
+    fn follows_published(&self, set: &KeeperSet, writer: BootId) -> bool {
+        let mut boots_until_then = self.disk_boots.iter().skip_while(|it| **it != writer);
+        let has_gone_on = |(server, published): (&NodeName, &BootId)| {
+            let (later, marks) = (set.members.get(server), self.marks.get(server));
+            later.zip(marks).is_some_and(|(later, marks)| marks.is_no_earlier(*later, *published))
+        };
+        boots_until_then.any(|it| self.published.names(self.server, *it))
+            || self.published.members.iter().any(has_gone_on)
     }
 
     /// The registry's present owner may have written to the keepers alone. A record that is older than the registry's is never used.
@@ -119,6 +130,21 @@ mod tests {
         }
     }
 
+    fn marks() -> MarkHistory {
+        let mut marks = MarkHistory::default();
+        for boot in [SHARED, OF_ANOTHER_DISK] {
+            let identity = Identity { boot, lineage: Lineage(1) };
+            marks.add(&JournalMark { identity, position: 0, number: MarkNumber(boot.0) });
+        }
+        marks
+    }
+
+    fn record() -> LogRecord {
+        let (node, address) = ("a".parse().unwrap(), "a:1".parse().unwrap());
+        let owner = Owner { epoch: OwnerEpoch(6), claim: BootId(6), node, address, boot: BootId(0) };
+        LogRecord { version: version(5), ..LogRecord::new(owner) }
+    }
+
     /// The registry has set 5, which names the server by the `published` boot, and a record of epoch 5 that 6 has claimed.
     fn judge(published: BootId, writer: BootId, changes: u64, epoch: u64) -> &'static str {
         let server: NodeName = "a".parse().unwrap();
@@ -126,21 +152,13 @@ mod tests {
             number: SetNumber { founding: 0, changes },
             members: [(server.clone(), boot)].into(),
         };
-        let mut marks = MarkHistory::default();
-        for boot in [SHARED, OF_ANOTHER_DISK] {
-            let identity = Identity { boot, lineage: Lineage(1) };
-            marks.add(&JournalMark { identity, position: 0, number: MarkNumber(boot.0) });
-        }
-        let (node, address) = (server.clone(), "a:1".parse().unwrap());
-        let owner = Owner { epoch: OwnerEpoch(6), claim: BootId(6), node, address, boot: BootId(0) };
-        let record = LogRecord { version: version(5), ..LogRecord::new(owner) };
         let kept = KeptLog { claim: version(epoch).claim, version: version(epoch), record: vec![1] };
         let logs = [(LogId::Controller, kept)].into();
         let known = KnownHistory {
             server: &server,
             disk_boots: &[UNKNOWN, SHARED],
-            marks: &marks,
-            records: &[(LogId::Controller, record)].into(),
+            marks: &[(server.clone(), marks())].into(),
+            records: &[(LogId::Controller, record())].into(),
             published: &set(5, published),
         };
         match known
@@ -151,6 +169,28 @@ mod tests {
             Provenance::Ahead(_) => "ahead",
             Provenance::Foreign(_) => "foreign",
         }
+    }
+
+    /// The server is new in its set, and has missed an owner.
+    #[test]
+    fn a_set_that_has_yet_to_be_published_is_known_by_another_members_boots() {
+        let [own, other] = ["a", "b"].map(|it| it.parse::<NodeName>().unwrap());
+        let set = |changes, boot| KeeperSet {
+            number: SetNumber { founding: 0, changes },
+            members: [(other.clone(), boot)].into(),
+        };
+        let known = KnownHistory {
+            server: &own,
+            disk_boots: &[SHARED],
+            marks: &[(own.clone(), marks()), (other.clone(), marks())].into(),
+            records: &[(LogId::Controller, record())].into(),
+            published: &set(5, OF_ANOTHER_DISK),
+        };
+        let is_own = |boot| {
+            known.provenance(SHARED, &Contents { set: Some(set(6, boot)), ..Contents::default() })
+                == Provenance::Own
+        };
+        assert_eq!([OF_ANOTHER_DISK, SHARED, UNKNOWN].map(is_own), [true, false, false]);
     }
 
     #[test]
