@@ -157,10 +157,10 @@ impl Stream {
         let generation = generation.map(parse_generation).transpose()?;
         Ok(Call::new(async move {
             let writer = match generation {
-                Some(generation) => stream.resume_writer_in(&name, generation).await,
+                Some(generation) => stream.resume_writer(&name, generation).await,
                 None => stream.named_writer(&name).await,
             };
-            writer.map(|it| NamedWriter::new(GenerationInStream(stream.id(), it.generation()), it))
+            writer.map(|it| NamedWriter::new(it.generation(), it))
         }))
     }
 

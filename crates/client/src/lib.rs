@@ -60,10 +60,10 @@ mod writer;
 
 pub use anabranch_model::{
     AbortReason, Address, Autoscale, ClientId, ClusterId, CommitNumber, Compaction, Cut, Epoch, Error,
-    ErrorKind, Event, EventId, Grant, Headers, KeyHash, KeyRange, KeyShare, MAX_KEY_BYTES, MAX_PAYLOAD_BYTES,
-    NewEvent, Offset, Place, Position, Principal, QuotaTable, Quotas, Resource, Result, Retention, Right,
-    Secret, Segment, SegmentId, Sequence, StreamId, StreamMap, StreamName, StreamSettings, Timestamp,
-    TokenId, TxnId, Usage, WriterGeneration,
+    ErrorKind, Event, EventId, GenerationInStream, Grant, Headers, KeyHash, KeyRange, KeyShare,
+    MAX_KEY_BYTES, MAX_PAYLOAD_BYTES, NewEvent, Offset, Place, Position, Principal, QuotaTable, Quotas,
+    Resource, Result, Retention, Right, Secret, Segment, SegmentId, Sequence, StreamId, StreamMap,
+    StreamName, StreamSettings, Timestamp, TokenId, TxnId, Usage, WriterGeneration,
 };
 pub use anabranch_tls::Credentials;
 pub use anabranch_wire::calls::control::{

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anabranch_model::{
     Compaction, ContainerId, Error, GenerationInStream, KeyRange, Position, Principal, Result, Segment,
-    StreamId, StreamMap, StreamName, StreamSettings, Timestamp, WriterGeneration, WriterName,
+    StreamId, StreamMap, StreamName, StreamSettings, Timestamp, WriterName,
 };
 use anabranch_wire::calls::control::{
     ConfigureStream, DeleteStream, DescribeStream, GetBase, GetHead, NewRequestId, OpenStream, OpenTopic,
@@ -86,12 +86,7 @@ impl Stream {
 
     /// As [`Stream::named_writer`], but it is refused if that generation of the writer has been forgotten, or was
     /// [lost in a restore](Error::WriterLost).
-    pub async fn resume_writer(&self, name: &str, generation: WriterGeneration) -> Result<NamedWriter> {
-        self.resume_writer_in(name, GenerationInStream(self.id(), generation)).await
-    }
-
-    /// As [`Stream::resume_writer`], for a generation that may be of another stream with this one's name.
-    pub async fn resume_writer_in(&self, name: &str, given: GenerationInStream) -> Result<NamedWriter> {
+    pub async fn resume_writer(&self, name: &str, given: GenerationInStream) -> Result<NamedWriter> {
         let find = || Name::find(&self.0.map_cache, name);
         if given.0 == self.id() {
             let outline = self.0.map_cache.outline(self.map()).await?;
@@ -115,12 +110,7 @@ impl Stream {
     }
 
     /// As [`Stream::forget_writer`], but it spares any later generation.
-    pub async fn forget_writer_generation(&self, name: &str, generation: WriterGeneration) -> Result<()> {
-        self.forget_writer_in(name, GenerationInStream(self.id(), generation)).await
-    }
-
-    /// The same, for a generation that may be of another stream with this one's name.
-    pub async fn forget_writer_in(&self, name: &str, given: GenerationInStream) -> Result<()> {
+    pub async fn forget_writer_generation(&self, name: &str, given: GenerationInStream) -> Result<()> {
         self.forget_writer_with(name, Some(given), Force::No).await
     }
 

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, StreamId, WriterGeneration};
 
-/// A generation for callers that have only their stream's name, which another stream may have taken since.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
-#[serde(try_from = "String")]
+/// A generation as programs keep it. Its number alone may also be given out in another stream that takes this one's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub struct GenerationInStream(pub StreamId, pub WriterGeneration);
 
 /// The ids that one restore has skipped in one container.
@@ -88,7 +88,7 @@ impl GenerationInStream {
         if generation >= next {
             return if gaps.is_empty() { Provenance::Foreign } else { Provenance::Lost };
         }
-        // A bare generation may be of a lost stream, in which any container can have issued it.
+        // A bare number, as Rust programs of 0.4.0 kept, may be of a lost stream, in which any container can have issued it.
         if gaps.iter().any(|it| stream >= it.streams.end && generation < it.generations.end) {
             return Provenance::Lost;
         }
@@ -103,6 +103,12 @@ impl GenerationInStream {
 impl fmt::Display for GenerationInStream {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}", self.0, self.1)
+    }
+}
+
+impl From<GenerationInStream> for String {
+    fn from(generation: GenerationInStream) -> Self {
+        generation.to_string()
     }
 }
 

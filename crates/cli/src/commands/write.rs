@@ -263,7 +263,7 @@ impl Sink {
                 };
                 let first = Sequence(settings.first_sequence.unwrap_or(1));
                 let writer = match settings.generation {
-                    Some(generation) => stream.resume_writer_in(name, generation).await?,
+                    Some(generation) => stream.resume_writer(name, generation).await?,
                     None => stream.named_writer(name).await?,
                 };
                 return Ok(Self::Named(Import::open(writer, used, first).await?.into()));

@@ -61,7 +61,7 @@ pub fn run(settings: &Settings) -> Result<()> {
     settings.client.run(async |_, cluster, output| match &settings.action {
         Action::Open { stream, name } => {
             let stream = cluster.stream(stream.as_str()).await?;
-            let generation = GenerationInStream(stream.id(), stream.named_writer(name).await?.generation());
+            let generation = stream.named_writer(name).await?.generation();
             output.confirm(&json!({ "generation": generation.to_string() }), generation.to_string())
         }
         Action::Forget { stream, name, generation, force } => {

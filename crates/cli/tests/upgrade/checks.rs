@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anabranch_client::*;
-use anabranch_model::{Build, Token};
+use anabranch_model::{Build, GenerationInStream, Token};
 use anabranch_platform::Env;
 use anabranch_tls::CA_FILE;
 use serde::Deserialize;
@@ -184,8 +184,12 @@ impl Expected {
         for NamedWriter { stream: name, generation, mut used, forgotten } in std::mem::take(&mut self.writers)
         {
             let stream = shop.stream(&name).await.unwrap();
-            assert_eq!(stream.resume_writer("gone", forgotten).await.err(), Some(Error::WriterForgotten));
-            let mut writer = stream.resume_writer("till", generation).await.unwrap();
+            assert_eq!(
+                stream.resume_writer("gone", GenerationInStream(stream.id(), forgotten)).await.err(),
+                Some(Error::WriterForgotten)
+            );
+            let mut writer =
+                stream.resume_writer("till", GenerationInStream(stream.id(), generation)).await.unwrap();
             used.sort_unstable();
             assert_eq!(writer.highest_stored(), used.last().copied().map(Sequence));
             for &number in &used {

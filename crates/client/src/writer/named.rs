@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anabranch_model::{Error, Event, Result, Sequence, WriterGeneration, WriterId};
+use anabranch_model::{Error, Event, GenerationInStream, Result, Sequence, WriterId};
 use anabranch_wire::input_digest::InputDigest;
 
 use super::queue::Fates;
@@ -101,12 +101,13 @@ impl NamedWriter {
         self.writer.accepted.saturating_sub(stored + skipped)
     }
 
-    /// Which life of the name this is. It changes only when the name is forgotten and then opened again.
-    pub fn generation(&self) -> WriterGeneration {
+    /// Which use of the name this is, to be kept as text or with serde. It changes only when the name is forgotten and
+    /// opened again, or its stream is replaced.
+    pub fn generation(&self) -> GenerationInStream {
         let WriterId::Named(_, generation) = self.writer.id else {
             unreachable!("it was opened with a name")
         };
-        generation
+        GenerationInStream(self.writer.outlet.map_cache.stream, generation)
     }
 
     /// For a gateway, which keeps many open: the memory that it takes to know which of the name's numbers are used.

@@ -179,7 +179,7 @@ impl Target {
             Some((writer, last)) if last < first => {
                 writer.require_not_forgotten_before(first).await.map(|()| writer).map_err(Failure::harmless)
             }
-            _ => stream.resume_writer_in(name, generation).await.map_err(Failure::harmless),
+            _ => stream.resume_writer(name, generation).await.map_err(Failure::harmless),
         }
     }
 

@@ -29,10 +29,10 @@ pub async fn open(target: Target, Parameters(Open { writer, generation }): Param
     target.require(Right::Write)?;
     let stream = target.open().await?;
     let opened = match generation {
-        Some(generation) => stream.resume_writer_in(&writer, generation).await?,
+        Some(generation) => stream.resume_writer(&writer, generation).await?,
         None => stream.named_writer(&writer).await?,
     };
-    Ok(Json(json!({ "generation": Generation(stream.id(), opened.generation()).to_string() })))
+    Ok(Json(json!({ "generation": opened.generation().to_string() })))
 }
 
 #[derive(Deserialize)]

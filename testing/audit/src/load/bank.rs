@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anabranch_client::{
-    Client, Error, NamedWriter, ReadOptions, Secret, Sequence, Start, Stream, Timestamp, WriterGeneration,
+    Client, Error, GenerationInStream, NamedWriter, ReadOptions, Secret, Sequence, Start, Stream, Timestamp,
 };
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -33,7 +33,7 @@ struct Outbox {
     acknowledged: Vec<Timestamp>,
     is_closed: bool,
     /// That of its name, which it keeps before it writes.
-    generation: Option<WriterGeneration>,
+    generation: Option<GenerationInStream>,
 }
 
 struct Teller(u64, Arc<Mutex<Outbox>>);

@@ -222,7 +222,7 @@ fn a_lookup_of_old_numbers_does_not_wait_for_those_of_each_of_another_clients_st
                     container,
                     anchor,
                     name: WriterName::of("till"),
-                    generation: writer.generation(),
+                    generation: writer.generation().1,
                     numbers: Vec::from_iter((1..=2000).map(|step| Sequence(2 * step * step + 1))),
                     since: Offset(0),
                 });

@@ -203,7 +203,7 @@ fn an_owner_that_has_been_replaced_takes_no_merge_that_is_meant_for_a_later_one(
 
 async fn append_as_a_writer_that_the_old_owner_never_heard_of(world: World, is_open: bool) {
     let (rig, segment, former) = freeze_and_cut_off_an_owner(&world, is_open).await;
-    let generation = rig.deployment.finish("opening", rig.stream.named_writer("till")).await.generation();
+    let generation = rig.deployment.finish("opening", rig.stream.named_writer("till")).await.generation().1;
 
     let host = peer_of(&world, &former);
     let answer = append_at(&rig, &host, segment, WriterId::Named(WriterName::of("till"), generation));

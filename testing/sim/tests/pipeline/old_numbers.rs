@@ -103,7 +103,7 @@ fn an_old_number_whose_page_is_damaged_is_refused_and_new_ones_are_stored() {
 fn a_lookup_reads_no_more_once_its_caller_has_left() {
     World::run(0, async |world| {
         let rig = start(&world, 1).await;
-        let generation = rig.stream.named_writer("till").await.unwrap().generation();
+        let generation = rig.stream.named_writer("till").await.unwrap().generation().1;
         let Segment { id: anchor, container, .. } = rig.segments().await[0];
         let numbers = Vec::from_iter(irregular(0..EVENTS).step_by(10).map(|it| Sequence(it + 1)));
         let (name, since) = (WriterName::of("till"), Offset(0));
@@ -262,7 +262,7 @@ fn lookups_stay_short_while_two_processes_write_in_ranges_that_are_far_apart() {
 fn a_lookup_whose_pages_are_rewritten_under_it_still_finds_its_number() {
     World::run(0, async |world| {
         let rig = start(&world, 1).await;
-        let generation = rig.stream.named_writer("till").await.unwrap().generation();
+        let generation = rig.stream.named_writer("till").await.unwrap().generation().1;
         let mut writer = rig.stream.named_writer("later").await.unwrap();
         for number in irregular(0..EVENTS) {
             writer.write(Sequence(number), "key", "").await.unwrap();

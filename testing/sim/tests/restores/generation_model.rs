@@ -61,7 +61,7 @@ struct Till {
 
 impl Till {
     async fn resume(&mut self, generation: GenerationInStream) -> Result<NamedWriter> {
-        let resumed = self.stream.resume_writer_in(NAME, generation).await;
+        let resumed = self.stream.resume_writer(NAME, generation).await;
         self.model.check(generation, resumed.as_ref().map(drop).map_err(Error::clone));
         if resumed.is_ok() {
             self.model.lock = self.model.lock.and(Some(Lock::Opened));
@@ -81,7 +81,7 @@ impl Till {
         }
         assert!(is_lost, "a replay in order has no way out");
         let writer = self.stream.named_writer(NAME).await.unwrap();
-        let generation = GenerationInStream(self.stream.id(), writer.generation());
+        let generation = writer.generation();
         assert!(self.uses.iter().all(|it| !it.generations.contains(&generation)));
         self.uses[index].generations.push(generation);
         self.model.current = Some(generation);
@@ -94,7 +94,7 @@ impl Till {
     }
 
     async fn forget(&mut self, generation: GenerationInStream) {
-        let outcome = self.stream.forget_writer_in(NAME, generation).await;
+        let outcome = self.stream.forget_writer_generation(NAME, generation).await;
         if self.model.current == Some(generation) {
             if self.model.lock == Some(Lock::Unopened) {
                 return assert_eq!(outcome, Err(Error::WriterLocked));
@@ -137,7 +137,7 @@ impl Till {
             }
             if self.uses[index].is_over {
                 requests.next()?;
-                self.forget(GenerationInStream(self.stream.id(), writer.generation())).await;
+                self.forget(writer.generation()).await;
             }
         }
         Some(())

@@ -5,14 +5,14 @@ use anabranch_model::{GenerationInStream, Sequence};
 
 use super::*;
 
-pub async fn send(stream: &Stream, till: Result<NamedWriter>, day: &str) -> Result<GenerationInStream> {
+pub async fn send(till: Result<NamedWriter>, day: &str) -> Result<GenerationInStream> {
     let mut till = till?;
     till.write(Sequence(1), day, "event").await?.await?;
-    Ok(GenerationInStream(stream.id(), till.generation()))
+    Ok(till.generation())
 }
 
 pub async fn pay(stream: &Stream, day: &str) -> Result<GenerationInStream> {
-    send(stream, stream.named_writer("till").await, day).await
+    send(stream.named_writer("till").await, day).await
 }
 
 pub async fn pay_afresh(stream: &Stream, day: &str) -> GenerationInStream {
@@ -21,7 +21,7 @@ pub async fn pay_afresh(stream: &Stream, day: &str) -> GenerationInStream {
 }
 
 pub async fn replay(stream: &Stream, day: &str, generation: GenerationInStream) -> Result<()> {
-    send(stream, stream.resume_writer_in("till", generation).await, day).await.map(drop)
+    send(stream.resume_writer("till", generation).await, day).await.map(drop)
 }
 
 /// Gives the generation that it then has.
@@ -42,6 +42,26 @@ pub fn assert_refused<T: std::fmt::Debug>(outcome: Result<T>, remedy: &str) {
 }
 
 #[test]
+fn a_replaced_streams_generation_neither_opens_nor_ends_the_new_streams_use_of_the_name() {
+    World::run(1, async |world| {
+        let (_site, client, mut stream) = start(&world).await;
+        let mut earlier = vec![pay(&stream, "mon").await.unwrap()];
+        while earlier.len() < 4 {
+            stream.delete().await.unwrap();
+            stream = client.create_stream("payments", 1, Default::default()).await.unwrap();
+            let current = pay(&stream, "tue").await.unwrap();
+            for &old in &earlier {
+                assert_eq!(replay(&stream, "mon", old).await, Err(Error::WriterForgotten));
+                stream.forget_writer_generation("till", old).await.unwrap();
+            }
+            replay(&stream, "tue", current.to_string().parse().unwrap()).await.unwrap();
+            assert_eq!(days(&stream).await, "tue");
+            earlier.push(current);
+        }
+    });
+}
+
+#[test]
 fn each_lost_generation_is_replayed_once_and_no_forgotten_one_returns() {
     for (segments, kind) in [(1, Kind::Single), (4, Kind::Standby)] {
         World::run(1, async |world| {
@@ -59,9 +79,9 @@ fn each_lost_generation_is_replayed_once_and_no_forgotten_one_returns() {
             let (site, client) = promote(&old, &backup, 1).await;
             let stream = client.stream("tills").await.unwrap();
             assert_refused(replay(&stream, "tue", tue).await, "forget the writer");
-            assert_refused(stream.forget_writer_in("till", tue).await, "forget the writer");
+            assert_refused(stream.forget_writer_generation("till", tue).await, "forget the writer");
             replay(&stream, "mon", mon).await.unwrap();
-            stream.forget_writer_in("till", mon).await.unwrap();
+            stream.forget_writer_generation("till", mon).await.unwrap();
             for over in [sun, mon] {
                 assert_eq!(replay(&stream, "over", over).await, Err(Error::WriterForgotten));
             }
@@ -77,9 +97,9 @@ fn each_lost_generation_is_replayed_once_and_no_forgotten_one_returns() {
             let (_site, client) = promote(&site, &back_up(&site, &client).await, 1).await;
             let stream = client.stream("tills").await.unwrap();
             replay(&stream, "tue", new_tue).await.unwrap();
-            stream.forget_writer_in("till", new_tue).await.unwrap();
+            stream.forget_writer_generation("till", new_tue).await.unwrap();
             let new_wed = replay_lost(&stream, "wed", wed).await;
-            stream.forget_writer_in("till", new_wed).await.unwrap();
+            stream.forget_writer_generation("till", new_wed).await.unwrap();
             for lost in [tue, wed] {
                 assert_eq!(replay(&stream, "late", lost).await, Err(Error::WriterLost));
             }
@@ -112,11 +132,14 @@ fn generations_of_a_lost_stream_are_replayed_once_into_its_replacement() {
             let stream = client.create_stream(name, 1, Default::default()).await.unwrap();
             let tue = replay_lost(&stream, "tue", tue).await;
             assert_refused(replay(&stream, "wed", wed).await, "forget the writer");
-            stream.forget_writer_in("till", tue).await.unwrap();
-            assert_eq!(stream.resume_writer("till", wed.1).await.err(), Some(Error::WriterLost));
+            stream.forget_writer_generation("till", tue).await.unwrap();
+            assert_eq!(
+                stream.resume_writer("till", GenerationInStream(stream.id(), wed.1)).await.err(),
+                Some(Error::WriterLost)
+            );
             let wed = replay_lost(&stream, "wed", wed).await;
             for _ in 0..2 {
-                send(&stream, stream.resume_writer("till", wed.1).await, "wed").await.unwrap();
+                send(stream.resume_writer("till", wed).await, "wed").await.unwrap();
             }
             assert_eq!(days(&stream).await, "tue wed");
         }
@@ -143,7 +166,7 @@ fn a_replay_without_a_generation_is_not_skipped_after_a_lost_forget() {
                 "Monday's replay unlocks nothing"
             );
             assert_eq!(stream.forget_writer("till").await, Err(Error::WriterLocked));
-            stream.forget_writer_in("till", mon).await.unwrap();
+            stream.forget_writer_generation("till", mon).await.unwrap();
             pay(&stream, "tue").await.unwrap();
             assert_eq!(days(&stream).await, "mon tue");
         });
@@ -197,7 +220,7 @@ fn a_later_use_that_begins_with_the_same_eight_events_is_not_skipped() {
 fn an_event_that_was_stored_since_the_restore_is_not_taken_for_the_backups() {
     World::run(1, async |world| {
         let (old, client, stream) = start(&world).await;
-        let opened = GenerationInStream(stream.id(), stream.named_writer("till").await.unwrap().generation());
+        let opened = stream.named_writer("till").await.unwrap().generation();
         let (_site, client) = promote(&old, &back_up(&old, &client).await, 1).await;
         let stream = client.stream("payments").await.unwrap();
         replay(&stream, "mon", opened).await.unwrap();
@@ -227,7 +250,7 @@ fn a_lost_generation_stays_refused_once_its_stream_is_replaced() {
         let (_site, client) = promote(&old, &backup, 1).await;
         let stream = create(&client).await;
         let replayed = replay_lost(&stream, "mon", mon).await;
-        stream.forget_writer_in("till", replayed).await.unwrap();
+        stream.forget_writer_generation("till", replayed).await.unwrap();
         assert_eq!(replay(&stream, "mon", replayed).await, Err(Error::WriterForgotten));
         stream.delete().await.unwrap();
         let late = replay(&create(&client).await, "mon", mon).await;
@@ -239,7 +262,7 @@ fn a_lost_generation_stays_refused_once_its_stream_is_replaced() {
 fn a_forget_before_the_replay_does_not_end_a_lost_generation() {
     World::run(1, async |world| {
         let (_site, stream, mon) = lose_monday(&world).await;
-        assert_eq!(stream.forget_writer_in("till", mon).await, Err(Error::WriterLost));
+        assert_eq!(stream.forget_writer_generation("till", mon).await, Err(Error::WriterLost));
         replay_lost(&stream, "mon", mon).await;
         assert_eq!(days(&stream).await, "mon");
     });
@@ -250,7 +273,7 @@ fn a_use_that_was_replayed_without_its_generation_is_not_adopted_again() {
     World::run(1, async |world| {
         let (_site, stream, mon) = lose_monday(&world).await;
         let opened = pay(&stream, "mon").await.unwrap();
-        stream.forget_writer_in("till", opened).await.unwrap();
+        stream.forget_writer_generation("till", opened).await.unwrap();
         assert_eq!(days(&stream).await, "mon");
         replay(&stream, "mon", mon).await.ok();
         pay(&stream, "tue").await.unwrap();
@@ -299,7 +322,7 @@ fn a_forget_before_the_replay_does_not_end_the_backups_own_use() {
         let mon = pay(&stream, "mon").await.unwrap();
         let mut run = Run::start(&client, &target(&old), Kind::Single, &Progress::default()).await.unwrap();
         let backup = run.back_up().await.unwrap().backup;
-        let mut till = stream.resume_writer_in("till", mon).await.unwrap();
+        let mut till = stream.resume_writer("till", mon).await.unwrap();
         till.write(Sequence(2), "late", "event").await.unwrap().await.unwrap();
 
         let (_site, client) = promote(&old, &backup, 1).await;
@@ -308,11 +331,11 @@ fn a_forget_before_the_replay_does_not_end_the_backups_own_use() {
         for given in [Some(mon), None, Some(mon)] {
             assert_eq!(stream.forget_writer_with("till", given, Force::No).await, Err(Error::WriterLocked));
         }
-        let mut till = stream.resume_writer_in("till", mon).await.expect("its lost event is not asked for");
+        let mut till = stream.resume_writer("till", mon).await.expect("its lost event is not asked for");
         for (number, key) in [(1, "mon"), (2, "late")] {
             till.write(Sequence(number), key, "event").await.unwrap().await.unwrap();
         }
-        stream.forget_writer_in("till", mon).await.unwrap();
+        stream.forget_writer_generation("till", mon).await.unwrap();
         assert_eq!(days(&stream).await, "late mon");
     });
 }

@@ -72,7 +72,7 @@ fn force_forgets_a_locked_name_and_an_opening_lets_its_generation_be_forgotten_a
         a.forget_writer_with("till", None, Force::Yes).await.unwrap();
         replay(&b, "mon", mon).await.unwrap();
         restart_hosts(&site).await;
-        b.forget_writer_in("till", mon).await.unwrap();
+        b.forget_writer_generation("till", mon).await.unwrap();
         for stream in [a, b] {
             pay(&stream, "tue").await.unwrap();
             assert_eq!(days(&stream).await, "mon tue");
@@ -95,7 +95,7 @@ fn a_client_of_the_last_release_is_refused_a_locked_name_until_that_is_unlocked(
         assert_refused(pay(&a, "tue").await, cure);
         assert_refused(replay(&a, "mon", mon).await, cure);
         assert_refused(a.forget_writer("till").await, cure);
-        assert_refused(a.forget_writer_in("till", mon).await, cure);
+        assert_refused(a.forget_writer_generation("till", mon).await, cure);
         client.stream("a").await.unwrap().unlock_writer("till").await.unwrap();
         pay(&a, "mon").await.unwrap();
         a.forget_writer("till").await.unwrap();

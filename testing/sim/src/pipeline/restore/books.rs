@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anabranch_client::{Client, Settings};
 use anabranch_model::{
-    Address, Error, EventId, Place, Position, Result, Sequence, StreamId, WriterGeneration,
+    Address, Error, EventId, GenerationInStream, Place, Position, Result, Sequence, StreamId,
 };
 use anabranch_platform::Env;
 use anabranch_world::World;
@@ -35,7 +35,7 @@ pub struct Books {
     /// The scribblers' notes that this site was restored with, each as its stream and its text.
     pub restored_notes: Mutex<BTreeSet<(StreamId, Vec<u8>)>>,
     /// By teller, the generation of its name at each site. Only the first branch keeps them.
-    pub generations: Mutex<BTreeMap<u8, BTreeSet<WriterGeneration>>>,
+    pub generations: Mutex<BTreeMap<u8, BTreeSet<GenerationInStream>>>,
     credential: Option<Credential>,
     is_closed: AtomicBool,
 }
