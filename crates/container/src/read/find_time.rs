@@ -12,11 +12,7 @@ impl Container {
     pub async fn find_time(self: &Arc<Self>, request: &FindTime) -> Result<FoundTime> {
         let FindTime { segment, client, time, mut from, .. } = *request;
         let (tail, mut step_bytes) = (self.serving()?.tails.durable(segment), SMALL_BYTES);
-        let mut skips = request.skips.iter().peekable();
         loop {
-            while let Some(loss) = skips.next_if(|loss| loss.from <= from) {
-                from = from.max(loss.to);
-            }
             let stretch = {
                 let core = self.serving()?;
                 let segment = core.state().segment(segment)?;
@@ -27,18 +23,26 @@ impl Container {
                 return Ok(FoundTime { offset: tail.length, is_past_the_end: tail.sealed });
             };
             from = Offset(stretch.start);
-            let end = skips.peek().map_or(Offset(stretch.end), |loss| loss.from.min(Offset(stretch.end)));
-            if end <= from {
-                continue;
-            }
-            let origin = Origin::Segment(segment, client);
-            let events = self.read_events(origin, from..end, step_bytes, false).await?;
+            let next_loss = request.skips.iter().find(|loss| from < loss.to);
+            let (loss, end) = match next_loss {
+                Some(loss) if loss.from <= from => (Some(loss), loss.to),
+                later => (None, later.map_or(tail.length, |loss| loss.from)),
+            };
+            let (origin, range) = (Origin::Segment(segment, client), from..end.min(Offset(stretch.end)));
+            // As for a reader, an accepted loss counts only if it is met: a restore or a mended object may have undone it.
+            let events = match (self.read_events(origin, range, step_bytes, false).await, loss) {
+                (Err(Error::Damaged(_) | Error::Unreadable(_)), Some(loss)) => {
+                    from = loss.to;
+                    continue;
+                }
+                (read, _) => read?,
+            };
             let bytes = events.all().parts.concat();
             let mut rest = &bytes[..];
             while !rest.is_empty() {
                 let misplaced = || Error::Invalid(format!("no event starts at offset {from}"));
                 let header = EventHeader::peek(rest).ok_or_else(misplaced)?;
-                if header.time >= time {
+                if header.time >= time && !(loss.is_some() && header.is_loss_marker()) {
                     return Ok(FoundTime { offset: from, is_past_the_end: false });
                 }
                 rest = rest.get(header.event_bytes()..).ok_or_else(misplaced)?;

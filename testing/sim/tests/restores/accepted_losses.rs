@@ -98,7 +98,9 @@ fn a_location_that_has_the_lost_events_keeps_them_and_goes_on() {
         }
         let (_site, client) = promote(&site, &back_up(&site, &client).await, 1).await;
         let stream = client.stream("payments").await.unwrap();
-        assert_eq!(keys_from(&stream, Start::Head).await.unwrap(), keys_of(0..=ROUNDS));
+        for start in [Start::Head, Start::Time(anabranch_model::Timestamp(1))] {
+            assert_eq!(keys_from(&stream, start).await.unwrap(), keys_of(0..=ROUNDS));
+        }
     });
 }
 
