@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{Error, Offset, Result, Timestamp};
-use anabranch_wire::calls::events::{Pull, Pulled, ShadowRange};
+use anabranch_wire::calls::events::{Pull, Pulled, ShadowRange, UnreadableExtent};
 use bytes::Bytes;
 
 use super::core::Core;
@@ -25,10 +25,9 @@ impl Container {
                     left_bytes = left_bytes.saturating_sub(bytes);
                     Pulled::Events { through, bytes: bytes as u32 }
                 }
-                Err(error) if self.is_unreadable(range, &error).await => match self.latest_time_in(range) {
-                    Some(latest) => Pulled::UnreadableUpTo(explain(range, error), latest),
-                    None => Pulled::Unreadable(explain(range, error)),
-                },
+                Err(error) if self.is_unreadable(range, &error).await => {
+                    self.describe_unreadable(range, error).await
+                }
                 Err(_) => Pulled::Unavailable,
             });
             if left_bytes == 0 {
@@ -69,6 +68,18 @@ impl Container {
             through = events.range.end;
         }
         Ok((through, bytes))
+    }
+
+    async fn describe_unreadable(&self, range: &ShadowRange, error: Error) -> Pulled {
+        let Some(latest) = self.latest_time_in(range) else {
+            return Pulled::Unreadable(explain(range, error));
+        };
+        match self.end_of_first_extent(Origin::Shadow(range.shadow), range.from..range.to).await {
+            Ok(to) => {
+                Pulled::UnreadableExtent(UnreadableExtent { reason: explain(range, error), latest, to })
+            }
+            Err(_) => Pulled::Unavailable,
+        }
     }
 
     fn latest_time_in(&self, &ShadowRange { shadow, from, to, .. }: &ShadowRange) -> Option<Timestamp> {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::backup::WriterFact;
 use crate::calls::control::{Cause, ControlCall};
+use crate::calls::events::{Pulled, UnreadableExtent};
 use crate::calls::health::HealthCall;
 use crate::calls::log_server::LogServerCall;
 use crate::calls::orders::OrdersCall;
@@ -41,6 +42,9 @@ fn since_0_4(changes: Changes) -> Changes {
         .added("TopicDescription", "oversize_cuts")
         .dispensable("TopicDescription", "oversize_cuts")
         .reverted("Cause", "over_limit", |()| Some(Cause::CannotDelete))
+        .reverted("Pulled", "UnreadableExtent", |UnreadableExtent { reason, latest, .. }| {
+            Some(Pulled::UnreadableUpTo(reason, latest))
+        })
 }
 
 /// The nodes of release 0.3.0 never run beside this build's, so the services that only nodes call need no rules.

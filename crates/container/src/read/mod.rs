@@ -82,7 +82,11 @@ impl Container {
         if offset >= length {
             return Err(Error::Invalid(format!("segment {id} has nothing at offset {offset}")));
         }
-        let (stream, mut located) = self.locate(Origin::Segment(id, client), &(offset..length))?;
+        self.end_of_first_extent(Origin::Segment(id, client), offset..length).await
+    }
+
+    pub(crate) async fn end_of_first_extent(&self, origin: Origin, range: Range<Offset>) -> Result<Offset> {
+        let (offset, (stream, mut located)) = (range.start, self.locate(origin, &range)?);
         while let Located { bytes, location: DataLocation::Page(page), .. } = located[0] {
             match self.page(stream, page).await {
                 Ok(items) => {

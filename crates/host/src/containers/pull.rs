@@ -14,11 +14,13 @@ use std::time::Duration;
 use anabranch_container::{Answer, Container, Pending, Slot};
 use anabranch_container_state::State;
 use anabranch_model::{
-    Address, CallerId, ContainerId, Error, Result, SegmentId, ShadowPart, StreamId, Timestamp,
+    Address, CallerId, ContainerId, Error, Offset, Result, SegmentId, ShadowPart, StreamId, Timestamp,
     dated_loss_marker,
 };
 use anabranch_platform::{Backoff, Env};
-use anabranch_wire::calls::events::{Append, Outcome, PieceId, Pull, Pulled, ShadowRange, Source};
+use anabranch_wire::calls::events::{
+    Append, Outcome, PieceId, Pull, Pulled, ShadowRange, Source, UnreadableExtent,
+};
 use anabranch_wire::calls::orders::UnreadablePiece;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
@@ -153,32 +155,66 @@ impl Puller {
         container: &Container,
     ) -> Result<()> {
         let mut appends = Vec::new();
-        for (&(piece, segment, range), answer) in pieces.iter().zip(answers) {
-            let latest =
-                if let Pulled::UnreadableUpTo(_, latest) = answer { latest } else { Timestamp(u64::MAX) };
-            let (to, events) = match answer {
-                Pulled::Events { through, bytes } => (through, body.split_to(bytes as usize)),
-                Pulled::Unavailable => continue,
-                Pulled::Unreadable(reason) | Pulled::UnreadableUpTo(reason, _) => {
-                    let (txn, from) = (range.shadow.txn, range.from);
-                    if !container.inspect(|state| state.is_given_up(piece, from)) {
-                        container.note_unreadable(UnreadablePiece { txn, segment, piece, from, reason });
-                        continue;
-                    }
-                    tracing::error!(%txn, %segment, reason, "giving up committed events, at an operator's word");
-                    self.env.count("piece_lost");
-                    (range.to, Bytes::copy_from_slice(&dated_loss_marker(latest)))
-                }
+        for (wanted @ (piece, segment, range), answer) in pieces.iter().copied().zip(answers) {
+            let first_end = if let Pulled::UnreadableExtent(UnreadableExtent { to, .. }) = answer {
+                to
+            } else {
+                range.to
             };
-            if range.shadow.part > ShadowPart(0) && to == range.to {
-                self.env.count("detour_pulled");
+            let (reason, latest) = match answer {
+                Pulled::Events { through, bytes } => {
+                    appends.push(self.append_of(container, wanted, through, body.split_to(bytes as usize)));
+                    continue;
+                }
+                Pulled::Unavailable => continue,
+                Pulled::Unreadable(reason) => (reason, Timestamp(u64::MAX)),
+                Pulled::UnreadableUpTo(reason, latest)
+                | Pulled::UnreadableExtent(UnreadableExtent { reason, latest, .. }) => (reason, latest),
+            };
+            let (txn, from) = (range.shadow.txn, range.from);
+            if !container.inspect(|state| state.is_given_up(piece, from)) {
+                container.note_unreadable(UnreadablePiece { txn, segment, piece, from, reason });
+                continue;
             }
-            let (source, bytes) = (Source::Pulled { piece, from: range.from, to }, events.len() as u32);
-            let append =
-                Append { container: container.id, segment, bytes, source, caller: CallerId::default() };
-            appends.push((append, events));
+            let to = self.end_of_damage(piece.holder, range, first_end).await;
+            tracing::error!(%txn, %segment, reason, "giving up committed events, at an operator's word");
+            self.env.count("piece_lost");
+            appends.push(self.append_of(
+                container,
+                wanted,
+                to,
+                Bytes::copy_from_slice(&dated_loss_marker(latest)),
+            ));
         }
         self.store_pulled(appends, container).await
+    }
+
+    /// The extent that ends at `to` is unreadable. Those that follow it and are unreadable too make one loss with it.
+    async fn end_of_damage(&self, holder: ContainerId, range: ShadowRange, mut to: Offset) -> Offset {
+        while to < range.to {
+            let ranges = vec![ShadowRange { from: to, ..range }];
+            let asked =
+                self.fetch_pieces(Pull { no_relay: false, container: holder, ranges, limit_bytes: 1 }).await;
+            match asked.as_ref().map(|(answers, _)| &answers[..]) {
+                Ok([Pulled::UnreadableExtent(UnreadableExtent { to: next, .. })]) => to = *next,
+                _ => break,
+            }
+        }
+        to
+    }
+
+    fn append_of(
+        &self,
+        container: &Container,
+        (piece, segment, range): Wanted,
+        to: Offset,
+        events: Bytes,
+    ) -> (Append, Bytes) {
+        if range.shadow.part > ShadowPart(0) && to == range.to {
+            self.env.count("detour_pulled");
+        }
+        let (source, bytes) = (Source::Pulled { piece, from: range.from, to }, events.len() as u32);
+        (Append { container: container.id, segment, bytes, source, caller: CallerId::default() }, events)
     }
 
     async fn store_pulled(&self, appends: Vec<(Append, Bytes)>, container: &Container) -> Result<()> {

@@ -569,13 +569,25 @@ pub struct ShadowRange {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pulled {
     /// These are all the events for the keys before `through`.
-    Events { through: Offset, bytes: u32 },
+    Events {
+        through: Offset,
+        bytes: u32,
+    },
     /// It cannot be read now, or its merge has been done or cancelled.
     Unavailable,
     /// This read found it damaged or missing, as the text says. A later read may find it whole.
     Unreadable(String),
     /// The same, and none of its events is dated later than this.
     UnreadableUpTo(String, Timestamp),
+    UnreadableExtent(UnreadableExtent),
+}
+
+/// As [`Pulled::UnreadableUpTo`], but what lies from `to` on may be sound.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnreadableExtent {
+    pub reason: String,
+    pub latest: Timestamp,
+    pub to: Offset,
 }
 
 /// Where things are, as far as this host knows.

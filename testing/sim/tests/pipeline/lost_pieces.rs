@@ -73,6 +73,34 @@ fn every_reader_of_a_segment_meets_the_place_of_a_piece_whose_source_was_damaged
     });
 }
 
+#[test]
+fn only_the_events_of_a_pieces_damaged_objects_are_given_up() {
+    for damaged in [0..1, 1..3, 0..4] {
+        World::run(0, async |world| {
+            let rig = Rig::start(&world, tiering_soon(), 1).await;
+            let (mut transaction, mut objects) = (RawTransaction::begin(&rig).await, Vec::new());
+            let part = Part::first(rig.segments().await[0]);
+            for _ in 0..4 {
+                transaction.write(part, 20).await;
+                rig.await_tiering().await;
+                let is_new = |it: &String| it.contains("/stream-") && !objects.contains(it);
+                objects.push(rig.deployment.objects().into_keys().find(is_new).unwrap());
+            }
+            rig.scale(2).await;
+            objects[damaged.clone()]
+                .iter()
+                .for_each(|name| rig.deployment.backend.damage(name, |it| it[9] ^= 1));
+            rig.deployment.hosts().iter().for_each(|host| host.lose_power());
+            rig.deployment.hosts().iter().for_each(|host| host.start());
+            rig.deployment.finish("a commit", transaction.commit()).await;
+            give_up(&rig, transaction.txn).await;
+            rig.await_merges(transaction.txn).await.unwrap();
+            rig.stream.accept_losses(&rig.stream.find_losses().await.unwrap()).await.unwrap();
+            assert_eq!(read(&rig, Start::Head, KeyRange::ALL).await, Ok(20 * (4 - damaged.len())));
+        });
+    }
+}
+
 /// A false sweep takes the shadow. The next true one says that its transaction is open after all.
 #[test]
 fn every_reader_of_a_segment_meets_the_place_of_a_piece_whose_shadow_is_missing() {
