@@ -40,6 +40,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 
 - [keyed-state](keyed-state.md): state in stages, with what it costs beside Kafka Streams, and dead letters, sinks and rejoining.
 - [backups](backups.md): why a backup is a client, how it finds named writers' numbers at a cut, and what it costs.
+- [backups-at-one-instant](backups-at-one-instant.md): why writers pause for a moment at each backup's cut.
 - [compaction](compaction.md): how compacted streams were built, how a time is found, and what made HTTP pages and `async for` slow.
 - [containers](containers.md): runs, spans, marks and throttling in a host.
 - [host-rooms](host-rooms.md): dividing the host into a node, a shard, a service and a front end, and showing that nothing changed.

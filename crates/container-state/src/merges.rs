@@ -58,6 +58,15 @@ impl State {
         closed.is_some_and(|closed| closed.contains(&id))
     }
 
+    /// Whether the order has been accepted, and nothing of it waits in the segment.
+    pub fn has_done_in(&self, segment: SegmentId, order: OrderNumber) -> bool {
+        order <= self.obeyed && !self.steps.contains_key(&(segment, order))
+    }
+
+    pub fn has_done(&self, order: OrderNumber) -> bool {
+        order <= self.obeyed && self.steps.keys().all(|&(_, waiting)| waiting != order)
+    }
+
     /// Any step that waits is a merge, or is behind one.
     pub fn merge_progress(&self) -> MergeProgress {
         let streams = self.steps.keys().filter_map(|(segment, _)| Some(self.segments.get(segment)?.stream));

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anabranch_container_state::{Record, State};
 use anabranch_ledger::SpaceClass;
 use anabranch_model::{OrderNumber, Result, SegmentId};
-use anabranch_wire::calls::orders::{ApplyOrders, Order, OrdersApplied};
+use anabranch_wire::calls::orders::{ApplyOrders, EndPause, Order, OrdersApplied, PauseWriters};
 use futures::{FutureExt, TryFutureExt, future};
 use tokio::task::unconstrained;
 
@@ -27,6 +28,23 @@ impl Container {
         self.accept(obey)
             .inspect_ok(move |results| *this.obeyed.lock() = Some(results.clone()))
             .right_future()
+    }
+
+    pub fn owners_clock(&self) -> Result<Duration> {
+        Ok(self.serving()?.cut_pauses().0.clock())
+    }
+
+    pub fn pause_writers(&self, pause: &PauseWriters) -> Result<()> {
+        self.serving()?.cut_pauses().0.begin(pause);
+        self.work.notify_one();
+        Ok(())
+    }
+
+    pub fn end_pause(&self, end: &EndPause) -> Result<bool> {
+        let mut core = self.serving()?;
+        let (pauses, state) = core.cut_pauses();
+        self.work.notify_one();
+        Ok(pauses.end(end, state))
     }
 
     /// Appends and forwarded commits wait while merges are made, so a call with very many is taken in steps.

@@ -182,3 +182,8 @@ pub const QUARANTINE_TIME: Duration = Duration::from_secs(600);
 
 /// A periodic task takes so many idle streams or segments at a time, which is about a millisecond's work.
 pub const ITEMS_PER_TURN: usize = 2000;
+
+/// Writers that wait for a backup's cut go on after this, since its leader may have gone. It is less than a failover takes.
+pub const CUT_PAUSE_LAPSES_AFTER: Duration = Duration::from_millis(250);
+/// That doubles up to this, in a container whose measurements keep coming later.
+pub const LONGEST_CUT_PAUSE: Duration = Duration::from_secs(8);

@@ -2,6 +2,7 @@
 
 pub mod admission;
 pub mod bypass;
+pub mod cut_pauses;
 pub mod fair_queue;
 pub mod group_commit;
 pub mod overload;

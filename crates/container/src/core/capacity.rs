@@ -6,6 +6,7 @@ use anabranch_wire::calls::events::Append;
 
 use crate::Pending;
 use crate::append::admission::Class;
+use crate::append::cut_pauses::CutPauses;
 use crate::append::throttle::Throttle;
 use crate::append::window::Window;
 
@@ -13,12 +14,14 @@ pub(super) struct Capacity<'a> {
     pub machine: &'a Replicated<State>,
     pub throttle: &'a Throttle,
     pub window: &'a Window,
+    pub cut_pauses: &'a CutPauses,
     pub limits: &'a Limits,
 }
 
 impl Capacity<'_> {
     pub fn has_room_for(&self, class: Class, pending: &Pending) -> bool {
         self.window.has_room(class, flying_bytes(self.machine))
+            && !self.cut_pauses.holds(&pending.append, self.machine.state())
             && self
                 .machine
                 .allowance()

@@ -37,6 +37,7 @@ use super::load::Load;
 use super::read::cache::Cache;
 use super::tiering::listings::Listings;
 use crate::Settings;
+use crate::append::cut_pauses::CutPauses;
 use crate::append::overload::OverloadDetector;
 use crate::append::stage_lag::StageLag;
 use crate::append::starvation::Starvation;
@@ -56,6 +57,7 @@ pub(super) struct Core {
     admission: Admission,
     throttle: Throttle,
     window: Window,
+    cut_pauses: CutPauses,
     overload: OverloadDetector,
     stage_lag: StageLag,
     starvation: Starvation,
@@ -128,6 +130,7 @@ impl Core {
             admission: Admission::new(settings.queue_bytes()),
             throttle: Throttle::new(env.now()),
             window: Window::new(settings.bulk_window_bytes),
+            cut_pauses: CutPauses::new(env),
             overload: OverloadDetector::new(env.now()),
             stage_lag: StageLag::new(env.now()),
             starvation: Starvation::new(env.now(), env.cpu_time()),
@@ -218,6 +221,10 @@ impl Core {
         if let Ok(stream) = self.state().segment(segment).map(|it| it.stream) {
             self.stage_lag.on_delivered(stream, bytes, self.env.now());
         }
+    }
+
+    pub fn cut_pauses(&mut self) -> (&mut CutPauses, &State) {
+        (&mut self.cut_pauses, self.machine.state())
     }
 
     pub fn appended(&self) -> Appended {
@@ -416,6 +423,7 @@ impl Core {
     fn answer_at(&mut self, lsn: Lsn, append: &Append, slot: Slot, outcome: Outcome) {
         if append.shadow().is_none() {
             self.reveal(append.segment, lsn);
+            self.cut_pauses.note_stored(append, self.machine.state());
         }
         if matches!(append.source, Source::Pulled { .. }) {
             self.tails.expect_pull(lsn);
@@ -471,15 +479,16 @@ impl Core {
         self.update_throttle(now, progress.room);
         self.update_overload(now, progress.acknowledged);
         self.write_number_pages();
+        self.cut_pauses.note_measured(self.machine.state());
         for stream in Vec::from_iter(self.admission.unopened().filter(|&it| !self.state().is_closed(it))) {
             self.admission.take_unopened(stream).into_iter().for_each(|pending| _ = self.take_in(pending));
         }
         let is_limiting = self.throttle.is_limiting();
         let is_throttled = |class| is_limiting && class == Class::Writers;
         while let Some((turn, pending)) = self.admission.pop(|class, next| {
-            let (machine, throttle, window, limits) =
-                (&self.machine, &self.throttle, &self.window, &self.limits);
-            Capacity { machine, throttle, window, limits }.has_room_for(class, next)
+            let (machine, throttle, window, cut_pauses, limits) =
+                (&self.machine, &self.throttle, &self.window, &self.cut_pauses, &self.limits);
+            Capacity { machine, throttle, window, cut_pauses, limits }.has_room_for(class, next)
                 || (is_throttled(class) && next.slot.holds_up_answer(now))
         }) {
             if is_throttled(turn.class) {
@@ -498,6 +507,7 @@ impl Core {
 
         let wake_at =
             self.throttle.allows_at(self.wanted()).or(self.look_again_in().map(|pause| now + pause));
+        let wake_at = wake_at.into_iter().chain(self.cut_pauses.next_lapse(now)).min();
         self.starvation.expect_step_by(wake_at);
         wake_at
     }
@@ -544,6 +554,7 @@ impl Core {
             machine: &self.machine,
             throttle: &self.throttle,
             window: &self.window,
+            cut_pauses: &self.cut_pauses,
             limits: &self.limits,
         }
     }

@@ -13,6 +13,7 @@ mod clients;
 mod commits;
 mod confirmation;
 mod controllers;
+mod cut_pause;
 mod delayed_changes;
 mod delays;
 mod full_log_retention;
@@ -133,6 +134,7 @@ enum Event {
     /// With the last order that the container was known to have accepted when the call left.
     OrdersApplied(ContainerId, InFlightCall, OrderNumber, OrdersApplied),
     NodeChangeChecked(nodes::Checked),
+    BackupCut(Box<backups::Step>),
 }
 
 type Events = mpsc::UnboundedSender<Event>;
@@ -421,6 +423,7 @@ impl Leader {
                 self.unblock_commits_if_room(container);
             }
             Event::NodeChangeChecked(checked) => self.admit_node_change(checked),
+            Event::BackupCut(step) => backups::go_on(self, *step),
         }
         self.follow_changes();
     }
@@ -470,7 +473,7 @@ impl Leader {
             ControlCall::Scale(call) => self.scale(call),
             ControlCall::GetHead(call) => self.get_head(call),
             ControlCall::TakeCut(call) => self.take_cut(call),
-            ControlCall::BeginBackupCut(call) => backups::take_cut(self, call),
+            ControlCall::BeginBackupCut(call) => backups::begin_cut(self, call),
             ControlCall::GetCatalogPart(call) => {
                 self.backups.send_part(call, self.context.settings.catalog_part_bytes)
             }
@@ -572,7 +575,7 @@ impl Leader {
                         }
                         _ => {}
                     }
-                    self.backups.on_cut(id, &cut, self.context.settings.catalog_part_bytes);
+                    backups::on_cut(self, id, &cut);
                     self.loss_checks.on_cut(id, &cut).into_iter().for_each(|call| self.backlog.wake(call));
                     self.answer_cut(id, cut);
                 }

@@ -52,6 +52,11 @@ impl Cuts {
         self.last
     }
 
+    /// Those that have yet to be measured.
+    pub fn orders_of(&self, cut: CutId) -> impl Iterator<Item = (ContainerId, OrderNumber)> {
+        self.orders.iter().filter(move |(_, it)| **it == cut).map(|(order, _)| *order)
+    }
+
     /// The streams that have a cut under way which needs no other stream, and will give retention a milestone.
     pub fn under_way_alone(&self) -> BTreeSet<StreamId> {
         let alone = self.pending.values().filter_map(|cut| match &cut.positions[..] {

@@ -18,7 +18,7 @@ use anabranch_container::backup::seed;
 use anabranch_container::{Container, Pending, ReceiveBatcher, ReportKind};
 use anabranch_container_state::State;
 use anabranch_ledger::IfMissing;
-use anabranch_model::{ClientId, ContainerId, Error, LogId, Result, Usage};
+use anabranch_model::{ClientId, ContainerId, Error, LogId, OwnerEpoch, Result, Usage};
 use anabranch_platform::{Env, Priority, Task};
 use anabranch_wire::calls::events::{Pull, Pulled};
 use anabranch_wire::calls::orders::{ApplyOrders, Assign, OrdersApplied};
@@ -132,10 +132,12 @@ impl ContainersHandle for Containers {
         self.slots.report(kind)
     }
 
+    fn owned(&self, container: ContainerId, epoch: OwnerEpoch) -> Result<Arc<Container>> {
+        self.container(container).ok().filter(|it| it.epoch >= epoch).ok_or(Error::NotOwner(container))
+    }
+
     fn obey(&self, request: ApplyOrders) -> BoxFuture<'static, Result<OrdersApplied>> {
-        let owned = self.container(request.container).ok().filter(|it| it.epoch >= request.epoch);
-        let obeying =
-            owned.ok_or(Error::NotOwner(request.container)).map(|container| container.obey(request));
+        let obeying = self.owned(request.container, request.epoch).map(|container| container.obey(request));
         Box::pin(async move { obeying?.await })
     }
 

@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use anabranch_container::Container;
 use anabranch_container::ReportKind;
 use anabranch_container::{BulkScheduler, ContainerContext, ReceiveBatcher, Settings};
 use anabranch_ledger::LogClient;
-use anabranch_model::{ClientId, ClusterId, ContainerId, NodeName, Result, Usage};
+use anabranch_model::{ClientId, ClusterId, ContainerId, NodeName, OwnerEpoch, Result, Usage};
 use anabranch_platform::Env;
 use anabranch_wire::calls::health::Reach;
 use anabranch_wire::calls::orders::{ApplyOrders, Assign, ContainerReport, OrdersApplied};
@@ -29,6 +30,9 @@ pub(crate) trait ContainersHandle: Send + Sync {
     fn assign(&self, assign: &Arc<Assign>);
 
     fn report(&self, kind: ReportKind) -> ContainersReport;
+
+    /// Unless its owner here is of an earlier epoch.
+    fn owned(&self, container: ContainerId, epoch: OwnerEpoch) -> Result<Arc<Container>>;
 
     /// The orders take their place in line at once.
     fn obey(&self, orders: ApplyOrders) -> BoxFuture<'static, Result<OrdersApplied>>;

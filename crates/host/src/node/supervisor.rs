@@ -87,6 +87,18 @@ impl Supervisor {
                 continuity::on_message_from(request.leader, &node.continuity);
                 answer(&node.env, responder, self.containers.obey(request));
             }
+            OrdersCall::GetOwnersClock(Inbound { request, responder, .. }) => {
+                let owned = self.containers.owned(request.container, request.epoch);
+                responder.finish(owned.and_then(|it| it.owners_clock()));
+            }
+            OrdersCall::PauseWriters(Inbound { request, responder, .. }) => {
+                let owned = self.containers.owned(request.id.container, request.id.epoch);
+                responder.finish(owned.and_then(|it| it.pause_writers(&request)));
+            }
+            OrdersCall::EndPause(Inbound { request, responder, .. }) => {
+                let owned = self.containers.owned(request.id.container, request.id.epoch);
+                responder.finish(owned.and_then(|it| it.end_pause(&request)));
+            }
             OrdersCall::SetContinuity(Inbound { request, responder, .. }) => {
                 if request.host == node.boot {
                     continuity::on_word(request.continuity, &node.continuity);

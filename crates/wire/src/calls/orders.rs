@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_model::{
     Address, BootId, ClientId, CommitNumber, ContainerId, Latencies, NodeName, Offset, OrderNumber,
@@ -26,6 +27,9 @@ crate::service! {
         8: SetContinuity -> (),
         9: ConfirmClaim -> ClaimOutcome,
         20: CheckStorage -> Option<String>,
+        30: GetOwnersClock -> Duration,
+        31: PauseWriters -> (),
+        32: EndPause -> bool,
     }
 }
 
@@ -493,6 +497,37 @@ pub struct OrdersApplied {
     pub lengths: Vec<(OrderNumber, SegmentId, Offset)>,
     /// Of each stream's events before those lengths. A time may be too late, but is never too early.
     pub latest_times: BTreeMap<StreamId, Timestamp>,
+}
+
+/// How long the owner of this epoch has had the container, by its own steady clock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetOwnersClock {
+    pub container: ContainerId,
+    pub epoch: OwnerEpoch,
+}
+
+/// Names one container's part in one pause for a backup's cut.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PauseId {
+    pub container: ContainerId,
+    pub epoch: OwnerEpoch,
+    pub nonce: u64,
+}
+
+/// Writes outside transactions wait from then on, until their segments have been measured. Times are by the owner's clock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PauseWriters {
+    pub id: PauseId,
+    pub from: Duration,
+    /// Writes then go on in any case.
+    pub lapses_at: Duration,
+}
+
+/// Says which order a pause waits for. The answer is whether that is complete, and no write has got in ahead of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndPause {
+    pub id: PauseId,
+    pub order: OrderNumber,
 }
 
 /// What each client holds in a container, and its connections to the host. Clients that hold nothing are left out.
