@@ -23,7 +23,7 @@ use crate::broker::Broker;
 use crate::places::Place;
 use crate::request::{Close, Frame, Reply};
 use crate::sasl;
-use crate::transactions::Software;
+use crate::software::Software;
 use crate::tuning::*;
 
 /// `evicted` fails if the connection must give way to another before its client is known.

@@ -6,7 +6,7 @@
 //! | module | its job |
 //! | --- | --- |
 //! | `connection`, `request`, `memory` | frames, their order, and the limits on what clients can make a listener hold |
-//! | `sasl`, `access`, `places` | who a client is, what it may do, and how many connections it may have |
+//! | `sasl`, `access`, `places`, `software` | who a client is, what it may do, and how many connections it may have |
 //! | `api` | one file for each of Kafka's calls. Every request passes through `api::take` |
 //! | `late` | closes the connection of a request that could have been overtaken |
 //! | `brokers`, `topics`, `configs` | what is known of the cluster, which may be a little old |
@@ -42,6 +42,7 @@ mod request;
 mod retention;
 mod sasl;
 mod size_limit;
+mod software;
 mod topics;
 mod transactions;
 mod tuning;

@@ -20,7 +20,7 @@ use crate::broker::Broker;
 use crate::connection::{read_frame, write_reply};
 use crate::failure::{Failure, error_fields};
 use crate::request::Close;
-use crate::transactions::Software;
+use crate::software::Software;
 use crate::tuning::MAX_STRANGERS_REQUEST_BYTES;
 
 const PLAIN: &str = "PLAIN";

@@ -38,7 +38,7 @@ use crate::broker::Broker;
 use crate::late::{self, HasEffect};
 use crate::memory::Room;
 use crate::request::{Close, Frame, Header, Reply, RequestRoom};
-use crate::transactions::Software;
+use crate::software::Software;
 use crate::transactions::writer::Grants;
 use crate::tuning::{LEAST_GROUPS_REPLY_ROOM_BYTES, LONGEST_WAIT, UNCOUNTED_BYTES};
 
@@ -165,7 +165,7 @@ pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> R
         }
         _ if !is_served(header) => Err(format!("{key:?} is not served in version {version}").into()),
         ApiKey::Produce => {
-            session.grants.software.note_produce(&frame);
+            session.grants.software.note_produce(&frame, version);
             produce::take(session, frame, fills_window).await
         }
         ApiKey::Fetch => call(session, frame, fetch::fetch).await,

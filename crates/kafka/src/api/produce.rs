@@ -19,6 +19,7 @@ use crate::broker::Broker;
 use crate::failure::{Failure, OLD_CONNECTION, Outcome, error_fields};
 use crate::partition::Submission;
 use crate::request::{Close, Frame, RequestRoom};
+use crate::software::Software;
 use crate::topics::Topic;
 use crate::transactions::writer::{TxnBatch, Writes};
 use crate::tuning::CALL_DEADLINE;
@@ -110,14 +111,14 @@ pub async fn take(session: &Arc<Session>, frame: Frame, fills_window: bool) -> R
 }
 
 async fn submit(
-    Session { broker, caller, .. }: &Session,
+    Session { broker, caller, grants, .. }: &Session,
     topic: Outcome<Arc<Topic>>,
     index: i32,
     records: Bytes,
     terms: &Terms,
     writes: &mut Option<Writes>,
 ) -> Outcome<(i64, Submitted)> {
-    let (topic, partition) = require_leader(broker, topic?, index).await?;
+    let (topic, partition) = require_leader(broker, &grants.software, topic?, index).await?;
     let batch = Batch::from_producer(records);
     // A few bytes can take long to unpack, and a request can have thousands of batches.
     if batch.is_err() || batch.as_ref().is_ok_and(Batch::is_compressed) {
@@ -143,10 +144,15 @@ async fn until<T>(broker: &Broker, deadline: Instant, work: impl Future<Output =
 }
 
 /// Two listeners that write to one partition do no harm, but each keeps making the other start again.
-async fn require_leader(broker: &Broker, topic: Arc<Topic>, index: i32) -> Outcome<(Arc<Topic>, Partition)> {
+async fn require_leader(
+    broker: &Broker,
+    software: &Software,
+    topic: Arc<Topic>,
+    index: i32,
+) -> Outcome<(Arc<Topic>, Partition)> {
     let brokers = broker.brokers.recent().await?;
     if let Ok(partition) = topic.partition(index)
-        && brokers.leader(&topic.description.map, partition) == brokers.own
+        && (brokers.leader(&topic.description.map, partition) == brokers.own || !software.follows_leaders())
     {
         return Ok((topic, partition));
     }
@@ -155,7 +161,7 @@ async fn require_leader(broker: &Broker, topic: Arc<Topic>, index: i32) -> Outco
     let (topic, brokers) = Box::pin(look_again).await;
     let (topic, brokers) = (topic?, brokers?);
     let partition = topic.partition(index)?;
-    match brokers.leader(&topic.description.map, partition) == brokers.own {
+    match brokers.leader(&topic.description.map, partition) == brokers.own || !software.follows_leaders() {
         true => Ok((topic, partition)),
         false => Err(Failure::try_again("another broker leads the partition")),
     }

@@ -201,7 +201,13 @@ impl Coordinators {
 
     fn begin(&self, number: Partition) -> Tenure {
         let broker = self.broker();
-        let shard = Arc::new(Shard::new(&broker.env, number, broker.settings.memory_bytes, &self.held_bytes));
+        let shard = Arc::new(Shard::new(
+            &broker.env,
+            broker.client.cluster(),
+            number,
+            broker.settings.memory_bytes,
+            &self.held_bytes,
+        ));
         let (env, own) = (broker.env.clone(), shard.clone());
         let serve = async move {
             let follow = async {

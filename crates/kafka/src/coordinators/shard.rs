@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use anabranch_model::{ClientName, Event, Result};
+use anabranch_model::{ClientName, ClusterId, Event, Result};
 use anabranch_platform::Env;
 use anabranch_records::Partition;
 use kafka_protocol::ResponseError as Code;
@@ -36,6 +36,7 @@ enum Phase {
 
 pub struct Shard {
     pub env: Env,
+    pub cluster: ClusterId,
     pub(super) number: Partition,
     phase: watch::Sender<Phase>,
     tables: RwLock<Tables>,
@@ -128,6 +129,7 @@ impl Drop for QuotaTurn {
 impl Shard {
     pub(super) fn new(
         env: &Env,
+        cluster: ClusterId,
         number: Partition,
         memory_bytes: usize,
         held_bytes: &Arc<AtomicUsize>,
@@ -137,6 +139,7 @@ impl Shard {
         let phase = watch::Sender::new(Phase::Loading);
         Self {
             env: env.clone(),
+            cluster,
             number,
             phase,
             tables,

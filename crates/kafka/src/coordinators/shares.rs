@@ -29,7 +29,11 @@ impl Tables {
                 self.offsets_of(name).map(|(key, it)| key.0.len() + key.1.len() + it.metadata.len());
             let members = self.members_of(name).map(|member| 2 * (member.bytes() + member.assignment.len()));
             let sent = self.sent_to(name).map(|row| codec::encoded_bytes(&row));
-            let rows = offsets.chain(members).chain(sent).chain([name.len()]);
+            let rows = offsets
+                .chain(members)
+                .chain(sent)
+                .chain([name.len()])
+                .chain(self.memberships.get(name).map(|_| name.len()));
             bytes += rows.map(|bytes| MEMORY_BYTES_PER_ROW + bytes).sum::<usize>();
         }
         for row @ (id, _) in self.transactional_ids.iter().filter(|(_, row)| row.owner == *client) {

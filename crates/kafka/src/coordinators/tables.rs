@@ -79,6 +79,7 @@ tables! {
     11 last_commits: String => crate::transactions::LastCommit,
     12 sent_offsets: (String, String) => crate::groups::hooks::SentOffsets,
     13 histories: String => crate::transactions::History,
+    14 memberships: String => crate::groups::Membership,
 }
 
 pub struct Table<R: Row> {

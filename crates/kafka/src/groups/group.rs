@@ -112,6 +112,10 @@ impl Group {
         group
     }
 
+    pub fn drop_members(&mut self, now: Instant) {
+        self.remove(|_| true, now);
+    }
+
     pub fn row(&self) -> &StoredGroup {
         &self.row
     }

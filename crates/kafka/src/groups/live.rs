@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use anabranch_model::Level;
 use anabranch_platform::Env;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, OptionFuture};
@@ -14,7 +15,7 @@ use tokio::sync::Notify;
 use super::group::{Group, Round};
 use super::hooks::before_assignment;
 use super::member::Waiting;
-use super::rows::{Phase, Silences, StoredGroup, StoredMember};
+use super::rows::{Membership, Phase, Silences, StoredGroup, StoredMember};
 use crate::broker::Broker;
 use crate::coordinators::{Change, Charge, Shard};
 use crate::failure::Outcome;
@@ -44,7 +45,12 @@ impl Live {
         let tables = shard.tables();
         let row = tables.groups.get(name).cloned().unwrap_or_default();
         let silences = tables.silences.get(name).cloned().unwrap_or_default();
-        Group::load(row, tables.members_of(name).cloned(), &silences, shard.env.now())
+        let mut group = Group::load(row, tables.members_of(name).cloned(), &silences, shard.env.now());
+        // A member that has outlived a restore would go on from its own position, past input whose output is lost.
+        if tables.memberships.get(name).is_some_and(|it| it.0 != tables.history(shard.cluster)) {
+            group.drop_members(shard.env.now());
+        }
+        group
     }
 
     /// Changes the group, which is brought to life if need be.
@@ -169,10 +175,18 @@ async fn store(
         before_assignment(broker, shard, name, members, &gone).await?;
     }
     changes.extend(gone.iter().map(|member| Change::delete::<StoredMember>(&key(member))));
+    changes.extend(change_of_membership(shard, name, !members.is_empty()));
     let written = shard.lock(name).await.write(changes);
     written.await?;
     if generation != Some(group.generation) {
         broker.env.count("kafka_group_rebalanced");
     }
     Ok(())
+}
+
+fn change_of_membership(shard: &Shard, name: &str, has_members: bool) -> Option<Change> {
+    let (tables, name) = (shard.tables(), name.to_owned());
+    let row = has_members.then(|| Membership(tables.history(shard.cluster)));
+    let is_due = shard.env.level().is_at_least(Level(4)) && row.as_ref() != tables.memberships.get(&name);
+    is_due.then(|| row.map_or(Change::delete::<Membership>(&name), |row| Change::put(&name, &row)))
 }

@@ -25,7 +25,7 @@ pub use self::expiry::{delete, is_unused};
 pub use self::group::{Admission, Assigned, Group, Join, Joined};
 pub use self::live::Live;
 pub use self::member::Identity;
-pub use self::rows::{Committed, OffsetKey, Phase, Silences, StoredGroup, StoredMember};
+pub use self::rows::{Committed, Membership, OffsetKey, Phase, Silences, StoredGroup, StoredMember};
 use crate::access::Caller;
 use crate::broker::Broker;
 use crate::coordinators::{Change, QuotaTurn, Shard};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anabranch_model::{ClientName, StreamId, Timestamp};
+use anabranch_model::{ClientName, ClusterId, StreamId, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +56,10 @@ pub struct StoredMember {
 /// and to those before it. Without this, a dead member would never be dropped while the coordinator keeps moving.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Silences(pub BTreeMap<String, Duration>);
+
+/// Under the id of a group that has members: the [history](Tables::history) in which they joined.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Membership(pub ClusterId);
 
 /// An offset's group, its topic's name, its partition, and its topic's id. So it neither counts for a later topic of the same
 /// name, nor takes the place of that one's offset.

@@ -122,7 +122,7 @@ impl<'a> Held<'a> {
             broker.env.count("kafka_transaction_resumed");
             held.settle(row, None).await?;
         }
-        let history = held.shard.tables().history(broker.client.cluster());
+        let history = held.shard.tables().history(held.shard.cluster);
         if let Some(mut row) = held.row.clone().filter(|row| row.cluster != history) {
             row.fence_after_restore(history, held.spare_id());
             held.save_fenced(row).await?;
@@ -171,7 +171,7 @@ impl<'a> Held<'a> {
         let held = || self.shard.tables().transactional_ids.values().filter(|it| it.owner == owner).count();
         caller.require_quota(Resource::NamedWriters, || held() + 1)?;
         self.shard.require_share(&caller.actor(), 2 * (MEMORY_BYTES_PER_ROW + self.id.len()))?;
-        let cluster = self.shard.tables().history(self.broker.client.cluster());
+        let cluster = self.shard.tables().history(self.shard.cluster);
         let instance = self.broker.env.random();
         self.save(StoredId { owner, cluster, instance, producer, timeout, ..StoredId::default() }).await?;
         Ok(producer)

@@ -7,7 +7,6 @@
 //! | `coordinator` | begins, widens and ends an id's transactions |
 //! | `remote` | reaches that coordinator from a partition's leader, or from a group's coordinator |
 //! | `writer`, `link` | appends a producer's batches to shadows, once and in order |
-//! | `receipts` | what the producer is told of their offsets |
 //! | `ties` | which transactions a group's lost member takes with it |
 //! | `pending` | makes a partition's end wait for the transactions that are about to commit |
 //! | `expiry` | ends transactions that nobody else will, and forgets idle ids |
@@ -19,7 +18,6 @@ mod expiry;
 mod history;
 mod link;
 mod pending;
-mod receipts;
 pub mod remote;
 mod rows;
 mod ties;
@@ -29,7 +27,6 @@ pub use self::coordinator::{Claim, Enlist, Held, Wanted};
 pub use self::expiry::attend;
 pub use self::history::History;
 pub use self::pending::await_pending;
-pub use self::receipts::Software;
 pub use self::rows::{LastCommit, ProducerEpoch, Stage, StoredId};
 pub use self::ties::{Sender, Tie};
 

@@ -26,13 +26,13 @@ use parking_lot::Mutex;
 
 use super::coordinator::{Claim, Enlist, Wanted};
 use super::link::Link;
-use super::receipts::Software;
 use super::remote;
 use super::rows::{PartitionId, ProducerEpoch};
 use crate::access::Caller;
 use crate::broker::Broker;
 use crate::failure::{Failure, Outcome};
 use crate::partition::records_between;
+use crate::software::Software;
 use crate::topics::Topic;
 use crate::tuning::{MAX_GRANTS, PRODUCER_WINDOW};
 
@@ -136,7 +136,7 @@ impl Writes {
         self.send_some(broker, grants, Vec::from_iter(&self.batches)).await
     }
 
-    /// Call it once the connection's earlier requests have been answered. Gives each batch's [receipt](super::receipts).
+    /// Call it once the connection's earlier requests have been answered. Gives each batch's first offset, [as its producer is told it](Software::first_offset).
     pub async fn finish(&self, broker: &Broker, grants: &Grants, sent: Vec<Sent>) -> Vec<Outcome<i64>> {
         let (mut verdicts, mut again) = (join_all(sent.into_iter().map(Sent::judge)).await, Vec::new());
         for (verdict, batch) in verdicts.iter_mut().zip(&self.batches) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_sim::kafka::{batch, produce};
+use anabranch_sim::kafka::{batch, produce, produce_request};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_world::World;
 use futures::future::join_all;
@@ -188,6 +188,18 @@ fn a_listener_that_does_not_lead_sends_producers_on() {
         let other = site.cluster.seeds.iter().find(|it| **it != leader).unwrap();
         let answer = site.connect(other).await.produce(TOPIC, 0, numbered(7, 0..1)).await.unwrap();
         assert_eq!((answer, site.agreed(0).await), (Err(NotLeaderOrFollower), vec![]));
+    });
+}
+
+/// kafkajs may drop a batch that it is told to send elsewhere.
+#[test]
+fn a_listener_that_does_not_lead_stores_the_batches_of_a_client_that_could_lose_them() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 1).await;
+        let leader = site.leader(0).await;
+        let mut other = site.connect(site.cluster.seeds.iter().find(|it| **it != leader).unwrap()).await;
+        other.call(&produce_request(TOPIC, 0, numbered(7, 0..1)), 7).await.unwrap();
+        assert_eq!(site.agreed(0).await, sole_producers(7, 1));
     });
 }
 

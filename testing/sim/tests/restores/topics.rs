@@ -159,6 +159,26 @@ fn a_transaction_that_began_before_a_restore_is_not_called_committed_unless_the_
     }
 }
 
+#[test]
+fn a_member_that_has_outlived_a_restore_must_join_again_and_ask_where_to_go_on() {
+    World::run(1, async |world| {
+        let old = Deployment::start(&world, with_listeners()).await;
+        let client = old.client().await;
+        client.create_topic(TOPIC, 1, None, Default::default()).await.unwrap();
+        let seeds = old.host_addresses().iter().map(kafka::address_beside).collect();
+        let mut member = kafka::Member::new(&kafka::Cluster { env: world.env(), seeds }, "copy");
+        member.session_timeout_ms = 3_600_000;
+        member.rebalance(1).await.unwrap();
+        member.commit(TOPIC, &[(0, 50)]).await.unwrap();
+        let backup = back_up(&old, &client).await;
+
+        let _site = promoted(&old, &backup).await;
+        let refusal = member.commit(TOPIC, &[(0, 200)]).await;
+        assert_eq!(refusal, Err(kafka_protocol::ResponseError::UnknownMemberId));
+        assert_eq!((member.rebalance(1).await, member.committed(TOPIC, 0).await), (Ok(vec![0]), Ok(50)));
+    });
+}
+
 /// The cut's orders reach the coordinator's host late, and the topic's at once.
 #[test]
 fn a_backup_that_has_a_groups_commit_has_the_output_that_came_before_it() {
