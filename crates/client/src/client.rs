@@ -104,7 +104,8 @@ impl Client {
     /// commit has been asked for. Time in which no controller leads does not count, and nor does the commit's own. So a
     /// transaction may commit long after `timeout` has passed on your clock. To rule that out, abort it.
     pub async fn begin(&self, timeout: Duration) -> Result<Transaction> {
-        let request = Begin { attempt: self.hosts.attempt(), timeout, member: None, round: None };
+        let request =
+            Begin { attempt: self.hosts.attempt(), timeout, member: None, round: None, outlasts_keys: false };
         let who = self.hosts.insist_promptly(&request, Probe::Controller).await?;
         let mut own_parts = self.own_parts.lock();
         own_parts.insert(who.txn, 1);

@@ -33,6 +33,7 @@ static RELEASE_0_3: LazyLock<Translator> = LazyLock::new(|| {
 /// These serve the clients of 0.3.0 too.
 fn since_0_4(changes: Changes) -> Changes {
     changes
+        .added("Begin", "outlasts_keys")
         .added("TopicDescription", "gaps")
         .dispensable("TopicDescription", "gaps")
         .added("TopicDescription", "kafka_use")

@@ -313,7 +313,7 @@ impl<'a> Scene<'a> {
                 caller
                     .call(Commit { txn, receipt: Some(receipt.clone()), voucher, participants: None })
                     .await;
-                caller.call(Begin { attempt, timeout, member, round }).await?
+                caller.call(Begin { attempt, timeout, member, round, outlasts_keys: false }).await?
             }
         };
         (self.txn, receipt.participant) = (enlisted.txn, enlisted.participant);

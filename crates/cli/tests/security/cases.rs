@@ -284,13 +284,28 @@ impl Scene {
         let advance = Advance { member: self.member.clone(), from: self.head.clone(), to: self.head.clone() };
         let advances = Receipt { advances: vec![advance], ..empty.clone() };
         let commit_and_begin = |receipt, member| {
-            let next = Begin { attempt, timeout: AN_HOUR, member, round: None };
+            let next = Begin { attempt, timeout: AN_HOUR, member, round: None, outlasts_keys: false };
             Request::of(CommitAndBegin { commit: Commit { txn, receipt, voucher, participants: None }, next })
         };
         vec![
-            (Request::of(Begin { attempt, timeout: AN_HOUR, member: None, round: None }), BEGINNERS),
             (
-                Request::of(Begin { attempt, timeout: AN_HOUR, member: member.clone(), round: Some(1) }),
+                Request::of(Begin {
+                    attempt,
+                    timeout: AN_HOUR,
+                    member: None,
+                    round: None,
+                    outlasts_keys: false,
+                }),
+                BEGINNERS,
+            ),
+            (
+                Request::of(Begin {
+                    attempt,
+                    timeout: AN_HOUR,
+                    member: member.clone(),
+                    round: Some(1),
+                    outlasts_keys: false,
+                }),
                 OF_GROUP,
             ),
             (Request::of(JoinTxn { attempt, txn, member: None }), OF_TXN),

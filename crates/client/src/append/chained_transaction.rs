@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_model::{
-    CommitNumber, ContainerId, Offset, OrderNumber, Participant, Result, Segment, SegmentId, TxnId,
+    CommitNumber, ContainerId, Level, Offset, OrderNumber, Participant, Result, Segment, SegmentId, TxnId,
 };
 use anabranch_wire::calls::control::{Begin, Commit, Receipt};
 use anabranch_wire::calls::events::{CloseShadows, ClosedShadow, ClosedShadows};
@@ -39,7 +39,9 @@ impl Closed {
 
 impl ChainedTransaction {
     pub async fn begin(client: &Client, timeout: Duration) -> Result<Self> {
-        let request = Begin { attempt: client.hosts.attempt(), timeout, member: None, round: None };
+        let outlasts_keys = client.hosts.env.level().is_at_least(Level(4));
+        let request =
+            Begin { attempt: client.hosts.attempt(), timeout, member: None, round: None, outlasts_keys };
         Ok(Self::resume(client, client.hosts.insist_promptly(&request, Probe::Controller).await?.txn))
     }
 

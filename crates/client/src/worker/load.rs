@@ -133,7 +133,8 @@ impl Loader<'_> {
         advance: Advance,
     ) -> Result<()> {
         let (timeout, member) = (self.options.transaction_timeout, Some(advance.member.clone()));
-        let begin = Begin { attempt: self.member.next_attempt(), timeout, member, round: None };
+        let begin =
+            Begin { attempt: self.member.next_attempt(), timeout, member, round: None, outlasts_keys: false };
         let begun = self.hosts.insist_promptly(&begin, Probe::Controller).await?;
         let mut transaction = Transaction::new(self.hosts, begun);
         let mut renewal = Renewal::new(self.hosts, begun.txn, self.options);

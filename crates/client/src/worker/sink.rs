@@ -313,7 +313,13 @@ async fn report(hosts: Arc<Hosts>, member: Membership, stored: Position) -> Resu
     if position::is_behind(&to, &from) {
         return hosts.insist_promptly(&Rewind { member, to }, Probe::Controller).await;
     }
-    let begin = Begin { attempt: hosts.attempt(), timeout: SINK_CHECK_INTERVAL, member: None, round: None };
+    let begin = Begin {
+        attempt: hosts.attempt(),
+        timeout: SINK_CHECK_INTERVAL,
+        member: None,
+        round: None,
+        outlasts_keys: false,
+    };
     let mut transaction = Transaction::new(&hosts, hosts.insist_promptly(&begin, Probe::Controller).await?);
     transaction.set_advances(vec![Advance { member, from, to }]);
     transaction.commit().await.map(drop)

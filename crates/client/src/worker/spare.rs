@@ -61,7 +61,10 @@ impl Spares {
         self.last_commit_at = Some(now);
         if self.is_wanted && self.asked.is_none() {
             let (attempt, member) = (member.latest_attempt(), Some(member.membership.clone()));
-            self.asked = Some((Begin { attempt, timeout: self.timeout, member, round: None }, now));
+            self.asked = Some((
+                Begin { attempt, timeout: self.timeout, member, round: None, outlasts_keys: false },
+                now,
+            ));
         }
         self.asked.as_ref().map(|(begin, _)| begin.clone())
     }

@@ -1,6 +1,6 @@
 //! Calls about transactions.
 
-use anabranch_model::{CommitNumber, Error, Result, TxnId};
+use anabranch_model::{CommitNumber, Error, Level, Result, TxnId};
 use anabranch_wire::calls::control::{
     Abort, Attempt, AwaitMerges, Begin, Commit, CommitAndBegin, CommitParts, Enlisted, GetOutcome, HandIn,
     JoinTxn, ListTxns, NamePart, Receipt, Renew, TxnStatus,
@@ -15,8 +15,14 @@ use crate::state::Record;
 
 impl Leader {
     pub(super) fn begin(&mut self, Inbound { request, responder, .. }: Inbound<Begin>) {
+        let request = self.within_level(request);
         let enlisted = self.enlist(self.state().admit_begin(&request, &self.bounds()), request.attempt);
         self.journal.answer(responder, enlisted);
+    }
+
+    fn within_level(&self, request: Begin) -> Begin {
+        let outlasts_keys = request.outlasts_keys && self.context.env.level().is_at_least(Level(4));
+        Begin { outlasts_keys, ..request }
     }
 
     pub(super) fn join_transaction(&mut self, Inbound { request, responder, .. }: Inbound<JoinTxn>) {
@@ -77,7 +83,13 @@ impl Leader {
         }
         let status = self.state().transactions.status(txn);
         let begun = matches!(status, Ok(TxnStatus::Committing | TxnStatus::Committed(_)))
-            .then(|| self.enlist(self.state().admit_chained(&next, &self.bounds()), next.attempt).ok())
+            .then(|| {
+                self.enlist(
+                    self.state().admit_chained(&self.within_level(next.clone()), &self.bounds()),
+                    next.attempt,
+                )
+                .ok()
+            })
             .flatten();
         match earlier {
             Some(outcome) => self.journal.answer(responder, outcome.map(|commit| (commit, begun))),

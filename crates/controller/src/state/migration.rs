@@ -23,6 +23,8 @@ static RELEASE_0_4: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<Record>("Record")
         .reads::<State>("State")
         .reads::<OwnedSavedState>("SavedState<Streams, Groups, BTreeMap<StreamId, Vec<Ancestor>>>")
+        .added("Begin", "outlasts_keys")
+        .added("Transaction", "outlasts_keys")
         .added("Topic", "gaps")
         .added("Topic", "first_ids")
         .added("Topic", "kafka_use")

@@ -248,7 +248,7 @@ impl State {
             Record::Placement(change) => {
                 // A receipt that was believed under the old key may have been forged with it.
                 if let PlacementChange::VoucherKey(_) = change {
-                    self.abort_undecided(AbortReason::KeyRotated, |_| true);
+                    self.abort_undecided(AbortReason::KeyRotated, |_, it| it.depends_on_key());
                 }
                 self.placement.apply(change, self.clock.uptime);
                 self.placement.seats.keys().for_each(|&container| self.queues.add(container));
@@ -333,7 +333,7 @@ impl State {
                 for &container in self.placement.seats.keys() {
                     self.queues.push(container, Order::FreeClient(ClientId::of(&client)));
                 }
-                self.abort_undecided(AbortReason::ClientFreed, |it| it.as_ref() == Some(&client));
+                self.abort_undecided(AbortReason::ClientFreed, |it, _| it.as_ref() == Some(&client));
                 self.free_groups_of(&client, passes_groups_on);
                 self.remove(removal);
             }

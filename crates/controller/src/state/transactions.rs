@@ -69,11 +69,17 @@ pub struct Transaction {
     pub(super) parts: BTreeMap<PartName, Participant>,
     /// See [`Record::CountParts`].
     pub(super) is_counted: bool,
+    /// See [`Begin::outlasts_keys`].
+    outlasts_keys: bool,
 }
 
 impl Transaction {
     pub fn is_complete(&self) -> bool {
         self.closed && self.receipts.len() == self.attempts.len()
+    }
+
+    pub(super) fn depends_on_key(&self) -> bool {
+        !self.outlasts_keys || !self.receipts.is_empty()
     }
 
     pub(super) fn has_joined(&self, participant: Participant) -> bool {
@@ -334,6 +340,7 @@ impl State {
             is_chained,
             parts: BTreeMap::new(),
             is_counted: false,
+            outlasts_keys: request.outlasts_keys,
         };
         let (bytes, mut bill) = (transaction_bytes(&owner, &transaction.round), Bill::new(owner));
         self.accounts.set(&mut bill, Undecided, 1);
@@ -390,9 +397,10 @@ impl State {
         self.changes.push(Change::Outcome(txn));
     }
 
-    pub(super) fn abort_undecided(&mut self, reason: AbortReason, of: impl Fn(&Owner) -> bool) {
-        let meant = self.transactions.open.keys().filter(|txn| of(&self.transactions.bill(**txn).owner));
-        for txn in meant.copied().collect::<Vec<_>>() {
+    pub(super) fn abort_undecided(&mut self, reason: AbortReason, of: impl Fn(&Owner, &Transaction) -> bool) {
+        let meant =
+            self.transactions.open.iter().filter(|(txn, it)| of(&self.transactions.bill(**txn).owner, it));
+        for txn in meant.map(|(txn, _)| *txn).collect::<Vec<_>>() {
             self.abort(txn, reason);
         }
     }

@@ -62,7 +62,14 @@ impl Caller {
     }
 
     pub async fn begin(&self) -> Result<Enlisted> {
-        self.call(&Begin { attempt: self.attempt(), timeout: 10 * MINUTE, member: None, round: None }).await
+        self.call(&Begin {
+            attempt: self.attempt(),
+            timeout: 10 * MINUTE,
+            member: None,
+            round: None,
+            outlasts_keys: false,
+        })
+        .await
     }
 
     pub async fn join(&self, stream: StreamId, group: &str, member: &str) -> Result<Membership> {

@@ -98,7 +98,8 @@ fn a_call_does_not_wait_behind_another_clients_flood() {
         mallory.begin().await.unwrap();
         let leader = cluster.leader().await;
         leader.pause();
-        let begin = |attempt| Begin { attempt, timeout: MINUTE, member: None, round: None };
+        let begin =
+            |attempt| Begin { attempt, timeout: MINUTE, member: None, round: None, outlasts_keys: false };
         let _flood = Vec::from_iter((0..1500).map(|_| mallory.call(&begin(mallory.attempt()))));
         let last = victim.call(&begin(victim.attempt()));
         world.sleep(SECOND / 10).await;

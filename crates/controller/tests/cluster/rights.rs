@@ -78,14 +78,21 @@ fn naming_another_clients_attempt_or_round_does_not_lead_into_its_transaction() 
         let ann = Caller::new(cluster, "ann", &[(Read, "payments")]).await;
         let keeper = Caller::new(cluster, "keeper", &[(Admin, "payments")]).await;
         let (attempt, member) = (ann.attempt(), None);
-        let begin = Begin { attempt, timeout: MINUTE, member: member.clone(), round: None };
+        let begin =
+            Begin { attempt, timeout: MINUTE, member: member.clone(), round: None, outlasts_keys: false };
         ann.call(&begin).await.unwrap();
         assert!(matches!(keeper.call(&begin).await, Err(Error::Invalid(_))));
         let join = JoinTxn { attempt, txn: keeper.begin().await.unwrap().txn, member };
         assert!(matches!(keeper.call(&join).await, Err(Error::Invalid(_))));
 
         let member = Some(ann.join(stream, "scoring", "scorer-0").await.unwrap());
-        let round = |attempt| Begin { attempt, timeout: MINUTE, member: member.clone(), round: Some(7) };
+        let round = |attempt| Begin {
+            attempt,
+            timeout: MINUTE,
+            member: member.clone(),
+            round: Some(7),
+            outlasts_keys: false,
+        };
         // A member's attempts must rise, whoever makes them, so both callers number theirs from one counter.
         let planted = keeper.call(&round(ann.attempt())).await.unwrap().txn;
         let own = ann.call(&round(ann.attempt())).await.unwrap().txn;

@@ -100,6 +100,7 @@ async fn state(Scene { caller, member, calls, .. }: &mut Scene<'_>) -> Option<()
         timeout: SECOND,
         member: Some(member.clone()),
         round: None,
+        outlasts_keys: false,
     };
     let Enlisted { txn, participant, permit } = caller.call(begin(0)).await?;
     let payload = [&[caller.dice.below(9) as u8], caller.dice.bytes(30)].concat();

@@ -81,7 +81,13 @@ impl Caller {
     }
 
     async fn begin(&self) -> Enlisted {
-        let begin = Begin { attempt: Attempt(1), timeout: 600 * SECOND, member: None, round: None };
+        let begin = Begin {
+            attempt: Attempt(1),
+            timeout: 600 * SECOND,
+            member: None,
+            round: None,
+            outlasts_keys: false,
+        };
         self.0.call(&begin).await.unwrap()
     }
 

@@ -40,7 +40,13 @@ fn changes_wait_outside_a_full_log_while_anyone_can_read_and_are_applied_once_it
         let list =
             async || env.timeout(ms(100), leader.call(&ListTxns)).await.expect("a read waited").unwrap();
         let (open, entries) = (list().await.len(), controllers_entries(&rig).await);
-        let begin = || Begin { attempt: Attempt(env.random()), timeout: AGES, member: None, round: None };
+        let begin = || Begin {
+            attempt: Attempt(env.random()),
+            timeout: AGES,
+            member: None,
+            round: None,
+            outlasts_keys: false,
+        };
         let calls = Vec::from_iter((0..1000).map(|_| leader.call(&begin())));
         for _ in 0..100 {
             world.sleep(SECOND).await;

@@ -37,7 +37,13 @@ async fn fill(rig: &Rig) {
     while env.timeout(10 * SECOND, rig.stream.tail()).await.is_some() {}
     // The client's own `begin` would probe the leader meanwhile, and an administrator's probes use the reserve too.
     let leader = leader_of(rig).await;
-    let begin = || Begin { attempt: Attempt(env.random()), timeout: SECOND, member: None, round: None };
+    let begin = || Begin {
+        attempt: Attempt(env.random()),
+        timeout: SECOND,
+        member: None,
+        round: None,
+        outlasts_keys: false,
+    };
     while env.timeout(10 * SECOND, leader.call(&begin())).await.is_some() {}
 }
 
@@ -127,7 +133,13 @@ async fn fill_the_logs_of_a_busy_secure_cluster(world: &World) -> Rig {
     world.set_tls(Credential::node());
     let (rig, env) = (fill_the_logs(world).await, world.env());
     let leader = leader_of(&rig).await;
-    let begin = || Begin { attempt: Attempt(env.random()), timeout: SECOND, member: None, round: None };
+    let begin = || Begin {
+        attempt: Attempt(env.random()),
+        timeout: SECOND,
+        member: None,
+        round: None,
+        outlasts_keys: false,
+    };
     while env.timeout(ms(10), leader.call(&begin())).await.is_none_or(|answer| answer.is_ok()) {}
     rig
 }
@@ -311,7 +323,8 @@ async fn start_with_files(world: &World, budget_bytes: u64, files: u64) -> Rig {
 /// They add about 7 KB to the controller's snapshot, and a quarter of that to its log.
 async fn begin_a_hundred(rig: &Rig, leader: &Peer) -> Result<()> {
     let (env, timeout) = (rig.world.env(), 24 * AGES);
-    let begin = || Begin { attempt: Attempt(env.random()), timeout, member: None, round: None };
+    let begin =
+        || Begin { attempt: Attempt(env.random()), timeout, member: None, round: None, outlasts_keys: false };
     try_join_all((0..100).map(|_| leader.call(&begin()))).await.map(drop)
 }
 

@@ -373,3 +373,16 @@ fn a_fetch_that_follows_a_commit_gives_no_end_from_before_it() {
         }
     });
 }
+
+/// Flink has the transaction in a checkpoint, and would pass over a refusal.
+#[test]
+fn a_rotation_of_the_key_spares_an_open_transaction() {
+    in_both_protocols(async |site, protocol| {
+        let mut producer = started(site, "sink", protocol).await;
+        producer.send(TOPIC, 0, &["checkpointed"]).await.unwrap();
+        site.rig.client.rotate_key().await.unwrap();
+        site.rig.world.sleep(SECOND).await;
+        assert_eq!(producer.commit().await, Ok(()));
+        assert_eq!(values(site, 0).await, ["checkpointed"]);
+    });
+}

@@ -32,7 +32,13 @@ async fn ask_for_transactions(rig: &Rig, leader: &Address, minutes: u32) {
     for _ in 0..minutes {
         let worker = Peer::new(&env, leader.clone(), PeerSettings { cluster: None, rpc_timeout: MINUTE });
         for _ in 0..TRANSACTIONS_PER_MINUTE {
-            let begin = Begin { attempt: Attempt(env.random()), timeout: MINUTE, member: None, round: None };
+            let begin = Begin {
+                attempt: Attempt(env.random()),
+                timeout: MINUTE,
+                member: None,
+                round: None,
+                outlasts_keys: false,
+            };
             drop(worker.call(&begin));
             rig.world.sleep(MINUTE / TRANSACTIONS_PER_MINUTE).await;
         }

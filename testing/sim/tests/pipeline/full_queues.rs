@@ -112,7 +112,9 @@ fn a_log_that_is_far_behind_turns_away_new_transactions_but_not_aborts() {
         let txn = rig.begin_filled(AGES, 1).await.id();
         let settings = PeerSettings { cluster: None, rpc_timeout: AGES };
         let leader = Peer::new(&world.env(), rig.leader().await.node.address(7400), settings);
-        let begin = |attempt| leader.call(&Begin { attempt, timeout: AGES, member: None, round: None });
+        let begin = |attempt| {
+            leader.call(&Begin { attempt, timeout: AGES, member: None, round: None, outlasts_keys: false })
+        };
         rig.deployment.cluster.log_servers.iter().for_each(|server| server.node.pause());
         let _unacknowledged = begin(Attempt(1));
         world.sleep(Duration::from_millis(20)).await;

@@ -138,8 +138,13 @@ impl Load {
         let mut calls = FuturesUnordered::new();
         let flood = async {
             loop {
-                let begin =
-                    Begin { attempt: Attempt(env.random()), timeout: SECOND, member: None, round: None };
+                let begin = Begin {
+                    attempt: Attempt(env.random()),
+                    timeout: SECOND,
+                    member: None,
+                    round: None,
+                    outlasts_keys: false,
+                };
                 calls.extend(deployment.controller_addresses().iter().map(|it| peers.get(it).call(&begin)));
                 while let Some(Some(answer)) = env.timeout(Duration::from_micros(100), calls.next()).await {
                     if answer.is_err_and(|error| error.to_string().contains("far behind")) {

@@ -157,7 +157,13 @@ fn renewals_do_not_keep_a_transaction_open_past_its_longest_life() {
     assert_eq!(renew(&mut story), over_quota(TransactionSeconds, 150));
 
     story.caller = None;
-    let for_ever = Begin { attempt: story.attempt(), timeout: Duration::MAX, member: None, round: None };
+    let for_ever = Begin {
+        attempt: story.attempt(),
+        timeout: Duration::MAX,
+        member: None,
+        round: None,
+        outlasts_keys: false,
+    };
     assert!(matches!(story.state.admit_begin(&for_ever, &story.bounds()), Err(Error::Invalid(_))));
 }
 

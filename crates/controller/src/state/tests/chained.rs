@@ -6,8 +6,13 @@ use super::*;
 
 impl Story {
     fn begin_chained(&mut self, member: &Membership) -> (Begin, Enlisted) {
-        let request =
-            Begin { attempt: self.attempt(), timeout: TIMEOUT, member: Some(member.clone()), round: None };
+        let request = Begin {
+            attempt: self.attempt(),
+            timeout: TIMEOUT,
+            member: Some(member.clone()),
+            round: None,
+            outlasts_keys: false,
+        };
         self.enact(self.state.admit_chained(&request, &self.bounds())).unwrap();
         let enlisted = self.state.transactions.enlisted(request.attempt).unwrap();
         (request, enlisted)

@@ -262,7 +262,13 @@ impl Story {
     }
 
     fn begin_as(&mut self, member: Option<&Membership>, round: Option<u64>) -> Result<Enlisted> {
-        let request = Begin { attempt: self.attempt(), timeout: TIMEOUT, member: member.cloned(), round };
+        let request = Begin {
+            attempt: self.attempt(),
+            timeout: TIMEOUT,
+            member: member.cloned(),
+            round,
+            outlasts_keys: false,
+        };
         self.enact(self.state.admit_begin(&request, &self.bounds()))?;
         Ok(self.state.transactions.enlisted(request.attempt).unwrap())
     }

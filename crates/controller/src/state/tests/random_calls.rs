@@ -319,7 +319,7 @@ impl Caller {
             2 => {
                 let (member, attempt) = (self.member(), self.story.attempt());
                 Some(Record::BeginChained(
-                    Begin { attempt, timeout: SECOND, member, round: None },
+                    Begin { attempt, timeout: SECOND, member, round: None, outlasts_keys: false },
                     self.story.bounds().client(),
                 ))
             }

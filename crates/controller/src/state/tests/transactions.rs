@@ -136,8 +136,13 @@ fn members_share_a_round_until_it_closes_and_a_delayed_begin_joins_nothing() {
     let stream = story.create("payments", 2);
     let (ann, bob) = (story.member(stream, "ann"), story.member(stream, "bob"));
     let first = story.begin_as(Some(&ann), Some(7)).unwrap();
-    let delayed =
-        Begin { attempt: Attempt(story.attempts), timeout: TIMEOUT, member: Some(ann), round: Some(7) };
+    let delayed = Begin {
+        attempt: Attempt(story.attempts),
+        timeout: TIMEOUT,
+        member: Some(ann),
+        round: Some(7),
+        outlasts_keys: false,
+    };
     assert_eq!(story.begin_as(Some(&bob), Some(7)), Ok(Enlisted { participant: Participant(1), ..first }));
     assert_ne!(story.begin_as(Some(&bob), Some(8)).unwrap().txn, first.txn);
 

@@ -22,6 +22,8 @@ pub struct Begin {
     /// Members of a group that name the same round share one transaction: if that round has one that can still
     /// be joined, this joins it instead of beginning another.
     pub round: Option<u64>,
+    /// It gets its vouchers only as it commits, as Kafka's do. So a rotation of the key spares it until it has a receipt.
+    pub outlasts_keys: bool,
 }
 
 /// The transaction cannot commit until the new participant has handed in a receipt.
