@@ -386,3 +386,18 @@ fn a_rotation_of_the_key_spares_an_open_transaction() {
         assert_eq!(values(site, 0).await, ["checkpointed"]);
     });
 }
+
+#[test]
+#[should_panic(expected = "a later checkpoint's records came first")] // Known bug 2914
+fn transactions_appear_in_the_order_in_which_they_wrote() {
+    World::run(1, async |world| {
+        let site = &Site::start(&world, 1).await;
+        let mut first = started(site, "sink-0-1", Protocol::Old).await;
+        let mut second = started(site, "sink-0-2", Protocol::Old).await;
+        first.send(TOPIC, 0, &["1"]).await.unwrap();
+        second.send(TOPIC, 0, &["2"]).await.unwrap();
+        second.commit().await.unwrap();
+        first.commit().await.unwrap();
+        assert!(values(site, 0).await == ["1", "2"], "a later checkpoint's records came first");
+    });
+}

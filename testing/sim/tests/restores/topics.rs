@@ -160,6 +160,23 @@ fn a_transaction_that_began_before_a_restore_is_not_called_committed_unless_the_
 }
 
 #[test]
+#[should_panic(expected = "the savepoint's output is lost")] // Known bug 2913
+fn a_transaction_that_flink_has_in_a_savepoint_can_commit_after_a_planned_move() {
+    World::run(1, async |world| {
+        let old = Deployment::start(&world, with_listeners()).await;
+        let client = old.client().await;
+        client.create_topic(TOPIC, 1, None, Default::default()).await.unwrap();
+        let seeds = old.host_addresses().iter().map(kafka::address_beside).collect();
+        let mut sink = Transactor::new(&kafka::Cluster { env: world.env(), seeds }, "sink", Protocol::Old);
+        sink.init().await.unwrap();
+        sink.send(TOPIC, 0, &["saved"]).await.unwrap();
+        let backup = back_up(&old, &client).await;
+        let _site = promoted(&old, &backup).await;
+        assert!(sink.commit().await.is_ok(), "the savepoint's output is lost");
+    });
+}
+
+#[test]
 fn a_member_that_has_outlived_a_restore_must_join_again_and_ask_where_to_go_on() {
     World::run(1, async |world| {
         let old = Deployment::start(&world, with_listeners()).await;
