@@ -24,6 +24,9 @@ Each partition had an even share of the memory, about 310 producers on a host wi
 Ages were the difficulty. A new leader counts old batches now, so it cannot tell who may retry, and records' times are their producers' own. Those producers are a class of their own: they stay while there is room, and keep no new producer waiting.
 Ages come from the monotonic clock. The limit of seven days needs both clocks, so a clock that jumps forgets no one who can retry.
 
+A short retention or DeleteRecords can take a batch while its producer may still send it again. Retention reads those batches anyway, so it saves their producers with the partition's checkpoints before it moves the head.
+Holding the head back would have been simpler, but frees no room for ten minutes. The save is given up after ten seconds, since the logs may be full.
+
 ## Whose id it is
 
 Every reader sees a producer's id. [A writer could use up another's sequence numbers](bugs/2628-anothers-producer-id.md).

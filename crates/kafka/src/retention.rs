@@ -16,7 +16,9 @@ use anabranch_wire::calls::control::OpenTopic;
 
 use crate::broker::Broker;
 use crate::failure::{Failure, Outcome};
+use crate::partition::Departing;
 use crate::size_limit::Sizes;
+use crate::topics::Topic;
 use crate::tuning::{RETENTION_BUFFER_BYTES, RETENTION_PATIENCE};
 
 pub async fn run(broker: Arc<Broker>) {
@@ -37,7 +39,9 @@ pub async fn run(broker: Arc<Broker>) {
 }
 
 /// The first cut that has been found to have records before it that are not deleted, and the offsets there.
-type Obstacle = Option<(Position, Vec<i64>)>;
+type Obstacle = Option<Counted>;
+/// A cut, each partition's offset there, and the producers between the head and it.
+type Counted = (Position, Vec<i64>, Departing);
 
 async fn expire(
     broker: &Broker,
@@ -57,12 +61,12 @@ async fn expire(
     }
     let is_deleted =
         |offsets: &[i64]| offsets.iter().zip(&topic.first_offsets).all(|(offset, first)| offset <= first);
-    let mut reached = (topic.head.clone(), topic.head_offsets.clone());
+    let mut reached = (topic.head.clone(), topic.head_offsets.clone(), Departing::default());
     if let Some(cut) = &topic.expired {
         reached = count(broker, &stream, &topic, reached, cut).await?;
     }
     for cut in topic.cuts.iter().filter(|_| topic.expired.is_none()) {
-        let counted = match obstacle.take_if(|(known, _)| known == cut) {
+        let counted = match obstacle.take_if(|(known, ..)| known == cut) {
             Some(counted) => counted,
             None => count(broker, &stream, &topic, reached.clone(), cut).await?,
         };
@@ -72,8 +76,11 @@ async fn expire(
         }
         reached = counted;
     }
-    if reached.0 != topic.head {
-        stream.expire_topic(reached.0, reached.1).await?;
+    let (head, head_offsets, departing) = reached;
+    if head != topic.head {
+        let moved = Topic { stream, description: TopicDescription { head, head_offsets, ..topic } };
+        broker.partitions.save_departing(&moved, departing).await;
+        moved.stream.expire_topic(moved.description.head, moved.description.head_offsets).await?;
         broker.env.count("kafka_records_expired");
     }
     Ok(())
@@ -84,9 +91,9 @@ async fn count(
     broker: &Broker,
     stream: &Stream,
     topic: &TopicDescription,
-    (from, offsets): (Position, Vec<i64>),
+    (from, offsets, mut departing): Counted,
     cut: &Position,
-) -> Outcome<(Position, Vec<i64>)> {
+) -> Outcome<Counted> {
     let options = ReadOptions {
         from: Start::At(from),
         until: Some(cut.clone()),
@@ -106,7 +113,8 @@ async fn count(
             if let Some(stored) = StoredBatch::from_event(&event)
                 && let Some(counter) = counters.get_mut(stored.partition.index() as usize)
             {
-                counter.count(event.id(), &stored.batch);
+                let offset = counter.count(event.id(), &stored.batch);
+                departing.note(&stored, offset, topic.partitions(), &broker.env);
             }
         }
     }
@@ -114,5 +122,5 @@ async fn count(
     if broker.topics.latest(&broker.client, stream.name().as_str()).await?.description.gaps != topic.gaps {
         return Err(Failure::try_again("a loss has been accepted since counting began"));
     }
-    Ok((cut.clone(), counters.iter().map(OffsetCounter::end).collect()))
+    Ok((cut.clone(), counters.iter().map(OffsetCounter::end).collect(), departing))
 }

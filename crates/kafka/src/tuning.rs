@@ -117,6 +117,8 @@ pub const CHECKPOINTS_PATIENCE: Duration = Duration::from_millis(500);
 pub const PRODUCERS_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Until then it may send its last batches again. That is twice librdkafka's limit for a delivery, and five times Java's.
 pub const PRODUCERS_RETRY_FOR: Duration = Duration::from_secs(600);
+/// Of those whose last batches expire together, the most that are kept for one partition, and for one topic.
+pub const DEPARTING_PRODUCERS: (usize, usize) = (1024, 128 << 10);
 /// So many still fit in one event.
 pub const MAX_PRODUCERS_PER_PARTITION: usize = 50_000;
 /// Several times any client's longest pause before a retry.

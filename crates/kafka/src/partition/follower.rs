@@ -47,16 +47,17 @@ struct Follower {
 pub async fn run(context: Arc<Context>, followed: Arc<Followed>, gaps: Vec<OffsetGap>) {
     let (env, head) = (context.env.clone(), followed.state.lock().log.head());
     let (store, own) = (context.clone(), followed.clone());
-    let mut loading =
-        async move { store.saved.load(&store.env, &own.stream, own.partition, &gaps).await }.boxed().fuse();
+    let load = async move { store.saved.load(&store.env, &own.stream, own.partition, &gaps).await };
+    // Retention saves some that cover no records, just before it moves the head there.
+    let is_early =
+        move |it: &Saved| head.offset < it.end.offset && it.stretches[0].from.offset == it.end.offset;
+    let mut loading = load.map(move |it| it.filter(|it| !is_early(it))).boxed().fuse();
     let saved = env.timeout(CHECKPOINTS_PATIENCE, &mut loading).await.flatten();
-    let saved = saved.filter(|saved| saved.end.rank() >= head.rank());
-    let from = saved.as_ref().map_or(head, |saved| saved.end);
     let chain = Chain::new(&followed.stream, followed.partition.index() as u16);
     let mut follower = Follower {
         prober: Prober::new(chain.clone()),
         chain,
-        counter: followed.counter(from, window_bytes(&context)),
+        counter: followed.counter(head, window_bytes(&context)),
         pipeline: Pipeline::new(followed.partition, context.producers.share()),
         last_link_at: None,
         sends_after: 1,
@@ -64,11 +65,13 @@ pub async fn run(context: Arc<Context>, followed: Arc<Followed>, gaps: Vec<Offse
         backoff: Backoff::default(),
         flights: FuturesUnordered::new(),
         loading,
-        saver: Saver::new(from, env.now()),
+        saver: Saver::new(head, env.now()),
         context,
         followed,
     };
-    saved.into_iter().for_each(|saved| follower.adopt(saved));
+    if let Some(saved) = saved {
+        follower.take_saved(saved);
+    }
     let Err(error) = follower.follow().await;
     tracing::info!(topic = %follower.followed.stream.name(), partition = %follower.followed.partition, %error, "stopped following a partition");
     if matches!(error, Error::NotFound(_) | Error::UnknownStream(_)) {
@@ -94,7 +97,9 @@ impl Follower {
                 biased;
                 probed = self.prober.await_answer() => probed?,
                 Some((probe, outcomes)) = self.flights.next() => self.note_answered(probe, outcomes)?,
-                saved = &mut self.loading => self.skip_to(saved),
+                saved = &mut self.loading => if saved.is_some_and(|saved| self.take_saved(saved)) {
+                    self.begin_probe(Duration::ZERO);
+                },
                 counted = self.counter.next() => {
                     let counted = counted?;
                     counted_bytes = counted.iter().map(|it| it.batch.bytes().len()).sum();
@@ -223,21 +228,19 @@ impl Follower {
         Ok(())
     }
 
-    /// For checkpoints that have come late, while it is still far behind.
-    fn skip_to(&mut self, saved: Option<Saved>) {
-        if let Some(saved) = saved.filter(|saved| saved.end.rank() > self.counter.reached().rank()) {
-            self.counter = self.followed.counter(saved.end, window_bytes(&self.context));
-            self.adopt(saved);
-            self.begin_probe(Duration::ZERO);
-        }
-    }
-
-    fn adopt(&mut self, Saved { stretches, end, producers, .. }: Saved) {
-        self.context.env.count("kafka_checkpoints_loaded");
+    /// Gives whether it has skipped ahead. Checkpoints that it has passed may still know producers whose batches have expired.
+    fn take_saved(&mut self, Saved { stretches, end, producers, .. }: Saved) -> bool {
         let log = &mut self.followed.state.lock().log;
+        if end.rank() <= self.counter.reached().rank() {
+            self.pipeline.producers.add_missing(producers, log.head().offset);
+            return false;
+        }
+        self.context.env.count("kafka_checkpoints_loaded");
+        self.counter = self.followed.counter(end, window_bytes(&self.context));
         let head = std::mem::replace(log, Log::resumed(stretches, end)).head();
         log.drop_before(head);
         (self.pipeline.producers, self.last_link_at) = (producers, None);
         self.saver = Saver::new(end, self.context.env.now());
+        true
     }
 }

@@ -1,6 +1,7 @@
 //! The partitions that a listener follows, as requests see them. Each has one task, its `follower`.
 
 mod counter;
+mod departing;
 mod ends;
 mod follower;
 mod gaps;
@@ -30,6 +31,7 @@ use tokio::sync::futures::Notified;
 
 pub use self::counter::Checkpoint;
 use self::counter::Counter;
+pub use self::departing::Departing;
 use self::ends::SegmentEnds;
 use self::gaps::Gaps;
 pub use self::gaps::empty_batch_before;

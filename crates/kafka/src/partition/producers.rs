@@ -115,6 +115,16 @@ impl Producers {
         self.by_age.insert((offset, id));
     }
 
+    /// Takes those of an earlier count that it does not know, and whose last batches begin before this offset.
+    pub fn add_missing(&mut self, earlier: Self, before: i64) {
+        for (id, history) in earlier.histories {
+            if history.latest.offset < before && !self.histories.contains_key(&id) {
+                self.by_age.insert((history.latest.offset, id));
+                self.histories.insert(id, history);
+            }
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.histories.len()
     }

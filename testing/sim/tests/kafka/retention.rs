@@ -53,6 +53,26 @@ fn records_keep_their_offsets_as_older_ones_expire_and_the_end_stays_when_all_ha
 }
 
 #[test]
+fn a_batch_that_is_sent_again_after_it_has_expired_is_not_stored_again() {
+    World::run(1, |world| async move {
+        let site = Site::start(&world, 1).await;
+        site.topic.configure(a_minute()).await.unwrap();
+        for producer in [7, 8] {
+            site.produce(0, &[numbered(producer, 0..2), numbered(producer, 2..3)]).await;
+            world.sleep(100 * SECOND).await;
+        }
+        site.topic.writer().write("key", "native").await.unwrap().await.unwrap();
+        world.sleep(100 * SECOND).await;
+        let (_twin, address) = site.add_twin("twin", &site.leader(0).await);
+        assert_eq!(site.offset_at(&address, 0, -2).await, 7);
+        let mut leader = site.connect(&address).await;
+        for (batch, offset) in [(numbered(7, 0..2), 0), (numbered(8, 2..3), 5), (numbered(7, 3..4), 7)] {
+            assert_eq!(leader.produce(TOPIC, 0, batch).await.unwrap(), Ok(offset));
+        }
+    });
+}
+
+#[test]
 fn a_topic_loses_nothing_while_no_listener_can_count_what_has_expired() {
     World::run(1, |world| async move {
         let rig = Rig::start(&world, Default::default(), 1).await;
