@@ -30,6 +30,18 @@ const PARTITIONS_AT_ONCE: usize = 8;
 /// For each partition, in order: places outside the compacted part, with the offsets at which the batches before them end.
 pub type KnownOffsets = BTreeMap<Partition, Vec<(EventId, i64)>>;
 
+/// Events that cannot be counted.
+struct Hole {
+    begins_at: EventId,
+    resumes_at: Place,
+}
+
+pub struct FoundGap {
+    pub gap: OffsetGap,
+    /// The records behind it keep their offsets.
+    pub is_exact: bool,
+}
+
 /// A partition's sound batches from a loss on.
 struct Run {
     from: EventId,
@@ -44,31 +56,46 @@ impl Stream {
         let (topic, tail) = (&topic, &self.tail().await?);
         let find = |partition| {
             let known = known.get(&partition).map_or(&[][..], Vec::as_slice);
-            self.find_gaps(topic, partition, found, known, tail)
+            let holes = found.iter().filter(|it| it.affects(partition));
+            let holes = holes.map(|it| Hole { begins_at: it.begins_at(), resumes_at: it.resumes_at });
+            self.find_gaps(topic, partition, holes.collect(), known, tail)
         };
         let finds = Vec::from_iter(Partition::all(topic.partitions()).map(find));
         let gaps = stream::iter(finds).buffered(PARTITIONS_AT_ONCE).try_concat().await?;
-        self.change_topic(TopicChange::AddGaps(gaps)).await
+        self.change_topic(TopicChange::AddGaps(gaps.into_iter().map(|it| it.gap).collect())).await
+    }
+
+    /// For a Kafka listener. Where a partition goes on at this cut, if all before that is taken for lost.
+    #[doc(hidden)]
+    pub async fn find_gap_before(
+        &self,
+        (topic, tail): (&TopicDescription, &Position),
+        partition: Partition,
+        cut: &Position,
+        known: &[(EventId, i64)],
+    ) -> Result<FoundGap> {
+        let resumes_at = Place::overlapping(&cut.places, partition.keys())[0];
+        let holes = vec![Hole { begins_at: resumes_at.next_id(), resumes_at }];
+        Ok(self.find_gaps(topic, partition, holes, known, tail).await?.remove(0))
     }
 
     async fn find_gaps(
         &self,
         topic: &TopicDescription,
         partition: Partition,
-        found: &[FoundLoss],
+        mut losses: Vec<Hole>,
         known: &[(EventId, i64)],
         tail: &Position,
-    ) -> Result<Vec<OffsetGap>> {
-        let mut losses = Vec::from_iter(found.iter().filter(|it| it.affects(partition)));
+    ) -> Result<Vec<FoundGap>> {
         losses.sort_by_key(|it| it.resumes_at.next_id());
         let earlier = Vec::from_iter(topic.all_gaps().filter(|it| it.is_in(partition.index())));
         let tail = Place::overlapping(&tail.places, partition.keys())[0].next_id();
-        let (mut gaps, mut open) = (Vec::<OffsetGap>::new(), None);
+        let (mut gaps, mut open) = (Vec::<FoundGap>::new(), None);
         for (index, loss) in losses.iter().enumerate() {
             let start = Place { range: partition.keys(), ..loss.resumes_at };
             let from = start.next_id();
             let mut run = open.take().unwrap_or(Run { from, offsets: 0, first_offset: None });
-            let next_loss = losses.get(index + 1).map(|it| it.begins_at());
+            let next_loss = losses.get(index + 1).map(|it| it.begins_at);
             let limit = next_loss.unwrap_or(tail);
             let next_gap = earlier.iter().filter(|it| (from..=limit).contains(&it.from)).min();
             let is_before_gap = |at| next_gap.is_none_or(|gap| at < gap.from);
@@ -87,15 +114,16 @@ impl Stream {
                     let offsets = known
                         .iter()
                         .map(|it| it.1)
-                        .chain(earlier.iter().chain(&gaps).map(|it| it.next_offset));
+                        .chain(earlier.iter().chain(gaps.iter().map(|it| &it.gap)).map(|it| it.next_offset));
                     offsets.fold(topic.head_offsets[partition.index() as usize], i64::max) + SKIPPED_OFFSETS
                 }
             };
-            gaps.push(OffsetGap {
+            let gap = OffsetGap {
                 from: run.from,
                 next_offset,
                 cause: GapCause::Loss { partition: partition.index() },
-            });
+            };
+            gaps.push(FoundGap { gap, is_exact: first.is_some() });
         }
         Ok(gaps)
     }

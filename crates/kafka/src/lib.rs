@@ -15,7 +15,7 @@
 //! | `groups` | consumer groups, and their offsets |
 //! | `transactions` | transactional ids, and their records on the way to a commit |
 //! | `retention` | tells the controller the offsets at which expired records end |
-//! | `losses` | gives the listeners' checkpoints to whoever accepts a loss |
+//! | `losses` | finds offsets behind events that cannot be read, for retention and for whoever accepts a loss |
 
 mod access;
 mod api;

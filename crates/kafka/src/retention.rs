@@ -13,9 +13,11 @@ use anabranch_client::{ReadOptions, Start, Stream, TopicDescription};
 use anabranch_model::{Position, StreamName};
 use anabranch_records::{OffsetCounter, Partition, StoredBatch};
 use anabranch_wire::calls::control::OpenTopic;
+use kafka_protocol::ResponseError as Code;
 
 use crate::broker::Broker;
 use crate::failure::{Failure, Outcome};
+use crate::losses::count_past_damage;
 use crate::partition::Departing;
 use crate::size_limit::Sizes;
 use crate::topics::Topic;
@@ -63,7 +65,13 @@ async fn expire(
         |offsets: &[i64]| offsets.iter().zip(&topic.first_offsets).all(|(offset, first)| offset <= first);
     let mut reached = (topic.head.clone(), topic.head_offsets.clone(), Departing::default());
     if let Some(cut) = &topic.expired {
-        reached = count(broker, &stream, &topic, reached, cut).await?;
+        reached = match count(broker, &stream, &topic, reached, cut).await {
+            Err(Failure { code: Code::KafkaStorageError, .. }) => {
+                let topic = Topic { stream: stream.clone(), description: topic.clone() };
+                (cut.clone(), count_past_damage(broker, &topic, cut).await?, Departing::default())
+            }
+            counted => counted?,
+        };
     }
     for cut in topic.cuts.iter().filter(|_| topic.expired.is_none()) {
         let counted = match obstacle.take_if(|(known, ..)| known == cut) {

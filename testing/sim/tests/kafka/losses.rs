@@ -128,6 +128,32 @@ fn a_loss_at_the_end_gives_no_offset_again_even_at_a_listener_with_an_old_view()
 }
 
 #[test]
+fn damaged_records_expire_like_any_others_and_their_offsets_are_not_given_again() {
+    for is_counted in [true, false] {
+        World::run(1, |world| async move {
+            let site = start(&world).await;
+            let retention = Retention { age: Some(200 * SECOND), bytes: None };
+            site.topic.configure(StreamSettings { retention, ..Default::default() }).await.unwrap();
+            let lots = site.write_lots(1).await;
+            world.sleep(100 * SECOND).await;
+            site.write_lots(1).await;
+            if is_counted {
+                site.agreed(0).await;
+                world.sleep(2 * SECOND).await;
+            }
+            site.lose(&lots[0]).await;
+            world.sleep(110 * SECOND).await;
+            let offsets = Vec::from_iter(site.agreed(0).await.into_iter().map(|(offset, _)| offset));
+            assert!(
+                offsets.len() == 5 && if is_counted { offsets[0] == 5 } else { offsets[0] >= 10 },
+                "{offsets:?}"
+            );
+            assert_eq!(site.produce(0, &[numbered(7, 0..1)]).await, [offsets[4] + 1]);
+        });
+    }
+}
+
+#[test]
 fn a_producer_stays_fenced_when_the_row_that_fenced_it_is_lost() {
     for protocol in Protocol::BOTH {
         World::run(1, |world| async move {
