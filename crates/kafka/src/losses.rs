@@ -40,7 +40,7 @@ pub(crate) async fn count_past_damage(broker: &Broker, topic: &Topic, cut: &Posi
 /// If the offset cannot be found it gives a lower one, so that no consumer is out of range, and a gap.
 async fn count_partition(
     broker: &Broker,
-    topic @ Topic { stream, description }: &Topic,
+    topic @ Topic { stream, description, .. }: &Topic,
     partition: Partition,
     [cut, tail]: [&Position; 2],
 ) -> Result<(i64, Option<OffsetGap>)> {

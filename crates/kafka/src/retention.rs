@@ -67,7 +67,7 @@ async fn expire(
     if let Some(cut) = &topic.expired {
         reached = match count(broker, &stream, &topic, reached, cut).await {
             Err(Failure { code: Code::KafkaStorageError, .. }) => {
-                let topic = Topic { stream: stream.clone(), description: topic.clone() };
+                let topic = Topic::new(stream.clone(), topic.clone());
                 (cut.clone(), count_past_damage(broker, &topic, cut).await?, Departing::default())
             }
             counted => counted?,
@@ -86,7 +86,7 @@ async fn expire(
     }
     let (head, head_offsets, departing) = reached;
     if head != topic.head {
-        let moved = Topic { stream, description: TopicDescription { head, head_offsets, ..topic } };
+        let moved = Topic::new(stream, TopicDescription { head, head_offsets, ..topic });
         broker.partitions.save_departing(&moved, departing).await;
         moved.stream.expire_topic(moved.description.head, moved.description.head_offsets).await?;
         broker.env.count("kafka_records_expired");

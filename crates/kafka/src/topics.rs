@@ -27,6 +27,10 @@ pub struct Topic {
 }
 
 impl Topic {
+    pub fn new(stream: Stream, description: TopicDescription) -> Self {
+        Self { noted_use: description.kafka_use.into(), stream, description }
+    }
+
     pub fn partition(&self, index: i32) -> Outcome<Partition> {
         let missing = || format!("{} has no partition {index}", self.stream.name());
         Partition::new(index, self.description.partitions())
@@ -163,11 +167,7 @@ impl Topics {
 }
 
 async fn open(client: Client, name: StreamName) -> Result<Topic> {
-    client.topic(name.as_str()).await.map(|(stream, description)| Topic {
-        noted_use: description.kafka_use.into(),
-        stream,
-        description,
-    })
+    client.topic(name.as_str()).await.map(|(stream, description)| Topic::new(stream, description))
 }
 
 fn not_opened(error: Error) -> Failure {

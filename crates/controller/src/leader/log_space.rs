@@ -60,8 +60,8 @@ pub fn needed_by(call: &ControlCall, caller: &Option<OnBehalfOf>, is_secure: boo
         C::DeleteStream(_) | C::ConfigureStream(_) if !is_secure => Some(Room::Administration),
         // An operator's calls then cannot be told from those of thousands of workers.
         C::Abort(_) | C::DeleteGroup(_) if !is_secure => Some(Room::Spare),
-        // It frees storage, which may be what the log is waiting for.
-        C::ExpireTopic(_) => Some(Room::Spare),
+        // It frees storage, which may be what the log is waiting for. Beyond the spare room it takes retention's turns.
+        C::ExpireTopic(_) => Some(Room::Administration),
         _ if is_administrator && !adds_to_state(call) => Some(Room::Administration),
         _ => Some(Room::Control),
     }

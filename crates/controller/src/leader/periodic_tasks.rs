@@ -223,8 +223,7 @@ impl Leader {
         let Ok(stream) = state.streams.get(id) else { return };
         let mut record = state.admit_retain(stream, self.uptime, patience);
         if record.is_none() && self.journal.is_full() {
-            let time_since = |then, bytes| self.periodic_tasks.full_log.age(id, then, bytes, self.now);
-            record = state.admit_retain_ahead(stream, time_since);
+            record = state.admit_retain_ahead(stream, self.age_on_a_full_log(id));
         }
         if let Some(record) = record
             && self.has_room_to_retain()
@@ -234,7 +233,13 @@ impl Leader {
         }
     }
 
-    fn has_room_to_retain(&mut self) -> bool {
+    /// As [`State::admit_retain_ahead`] takes it. It gives zero unless the log is full.
+    pub(super) fn age_on_a_full_log(&self, id: StreamId) -> impl Fn(Uptime, u64) -> Duration {
+        let full_log = self.journal.is_full().then_some(&self.periodic_tasks.full_log);
+        move |then, bytes| full_log.map_or(Duration::ZERO, |it| it.age(id, then, bytes, self.now))
+    }
+
+    pub(super) fn has_room_to_retain(&mut self) -> bool {
         self.require_log().is_ok()
             || (self.has_quorum
                 && self.journal.require_room(SpaceClass::Administration).is_ok()

@@ -14,6 +14,7 @@ use anabranch_wire::calls::control::{
 use anabranch_wire::rpc::{Inbound, Responder};
 
 use super::backlog::Account;
+use super::log_space::Room;
 use super::{Leader, loss_checks};
 use crate::state::{CutId, Obstacle, Record, Site, Stream, StreamPart, Subject};
 
@@ -124,14 +125,25 @@ impl Leader {
             .named(name)
             .and_then(|it| Ok((it.id(), state.describe_topic(it, call.request.lists_cuts, self.uptime)?)))
         {
-            Ok((_, Some(topic))) => self.journal.answer_freshly(call.responder, Ok(topic)),
+            Ok((id, Some(mut topic))) => {
+                if let (Ok(stream), None) = (state.streams.get(id), &topic.expired) {
+                    topic.expired =
+                        state.cuts_expired_ahead(stream, self.age_on_a_full_log(id)).next().map(|it| it.1);
+                }
+                self.journal.answer_freshly(call.responder, Ok(topic))
+            }
             Ok((id, None)) => self.waits.hold(id, ControlCall::OpenTopic(call)),
             Err(error) => self.journal.answer(call.responder, Err(error)),
         }
     }
 
     pub(super) fn expire_topic(&mut self, Inbound { request, responder, .. }: Inbound<ExpireTopic>) {
-        let result = self.enact(self.state().admit_expire_topic(request, self.uptime));
+        let age = self.age_on_a_full_log(request.cut.stream);
+        let admitted = self.state().admit_expire_topic(request, self.uptime, age);
+        // The listener asks again in its next round.
+        let admitted =
+            admitted.map(|it| it.filter(|_| self.has_room(Room::Spare) || self.has_room_to_retain()));
+        let result = self.enact(admitted);
         self.journal.answer(responder, result);
     }
 

@@ -386,16 +386,38 @@ impl State {
         stream: &Stream,
         time_since: impl Fn(Uptime, u64) -> Duration,
     ) -> Option<Record> {
-        let age = stream.own_limits().age.filter(|_| stream.retained.truncated)?;
+        let milestones = self.expired_ahead(stream, stream.own_limits().age?, time_since);
+        (milestones > 0).then(|| Record::RetainAhead { stream: stream.id(), milestones })
+    }
+
+    /// The same for a topic, whose listener must count up to the cut first. They are as [`Streams::expired_cuts`] gives them.
+    pub fn cuts_expired_ahead<'a>(
+        &'a self,
+        stream: &'a Stream,
+        time_since: impl Fn(Uptime, u64) -> Duration,
+    ) -> impl Iterator<Item = (usize, Position)> {
+        let expired =
+            stream.settings.retention.age.map_or(0, |age| self.expired_ahead(stream, age, time_since));
+        let cut = move |count: usize| {
+            (count, self.streams.position_of(stream, &stream.retained.milestones[count - 1]))
+        };
+        (1..=expired).rev().map(cut)
+    }
+
+    fn expired_ahead(
+        &self,
+        stream: &Stream,
+        age: Duration,
+        time_since: impl Fn(Uptime, u64) -> Duration,
+    ) -> usize {
         let mut steps_left = MAX_STEPS;
-        let milestones = stream.retained.milestones.partition_point(|milestone| {
-            time_since(milestone.at, milestone.bytes) >= age && {
+        stream.retained.milestones.partition_point(|milestone| {
+            stream.retained.truncated && time_since(milestone.at, milestone.bytes) >= age && {
                 let cut = self.streams.position_of(stream, milestone);
                 let mut positions = self.groups.positions_in(stream.id());
                 !positions.any(|committed| self.streams.is_behind(committed, &cut, &mut steps_left))
             }
-        });
-        (milestones > 0).then(|| Record::RetainAhead { stream: stream.id(), milestones })
+        })
     }
 
     /// Whether some group has yet to commit events that lie before the head. If that is too much work to find out, it

@@ -5,6 +5,7 @@
 //! counting goes on.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anabranch_model::{
     ClusterId, Error, EventId, GapCause, IdGap, KeyHash, KeyRange, Offset, OffsetGap, Position, Result,
@@ -192,6 +193,7 @@ impl State {
         &self,
         ExpireTopic { cut, offsets }: ExpireTopic,
         now: Uptime,
+        time_since: impl Fn(Uptime, u64) -> Duration,
     ) -> Result<Option<Record>> {
         let stream = self.streams.get(cut.stream)?;
         let is_same = |(_, kept): &(usize, Position)| kept.places == cut.places;
@@ -199,8 +201,9 @@ impl State {
         let is_deleted =
             (0..).zip(&offsets).all(|(partition, offset)| Some(*offset) <= topic.first_offset(partition));
         let deleted = self.streams.spaced_cuts(stream).filter(|_| is_deleted);
+        let expired = self.streams.expired_cuts(stream, stream.applied_limits(), now);
         let Some((milestones, _)) =
-            self.streams.expired_cuts(stream, stream.applied_limits(), now).chain(deleted).find(is_same)
+            expired.chain(deleted).chain(self.cuts_expired_ahead(stream, time_since)).find(is_same)
         else {
             return Ok(None);
         };

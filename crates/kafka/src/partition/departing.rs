@@ -62,7 +62,7 @@ async fn save(
     mut producers: Producers,
 ) -> Result<()> {
     let (Context { env, saved, .. }, head @ Checkpoint { offset, .. }) = (context, topic.head(partition));
-    let Topic { stream, description } = topic;
+    let Topic { stream, description, .. } = topic;
     if let Some(earlier) = saved.load(env, stream, partition, &description.gaps).await {
         if earlier.end.offset >= offset {
             return Ok(());

@@ -439,6 +439,22 @@ fn retention_frees_storage_though_the_reserve_is_used_up() {
 }
 
 #[test]
+fn a_topics_retention_frees_storage_though_the_reserve_is_used_up() {
+    World::run(0, async |world| {
+        let load =
+            Load::start(&world, Tuning { kafka_memory_bytes: Some(4 << 20), ..Tuning::default() }).await;
+        let retention = Retention { age: Some(200 * SECOND), bytes: None };
+        let settings = StreamSettings { retention, autoscale: None };
+        let old = load.rig.client.create_topic("old", 1, None, settings).await.unwrap();
+        old.writer().write("key", "event").await.unwrap().await.unwrap();
+        load.fill_up_around(&old).await;
+        world.sleep(200 * SECOND).await;
+        let is_gone = async || (!load.has_objects_of(&old).await).then_some(()).ok_or("they stay".to_owned());
+        load.rig.deployment.require("the objects' deletion", is_gone).await;
+    });
+}
+
+#[test]
 fn a_first_retention_frees_storage_though_the_reserve_is_used_up() {
     World::run(0, async |world| {
         let load = Load::start(&world, Tuning::default()).await;

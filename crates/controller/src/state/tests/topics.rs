@@ -8,7 +8,7 @@ fn describe(story: &Story, topic: StreamId) -> TopicDescription {
 }
 
 fn admit(story: &Story, request: &ExpireTopic) -> Result<Option<Record>> {
-    story.state.admit_expire_topic(request.clone(), story.state.clock.uptime)
+    story.state.admit_expire_topic(request.clone(), story.state.clock.uptime, |_, _| Default::default())
 }
 
 /// Gives a new topic, and the request that has moved its head.
