@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::assurances::Assurances;
 use crate::contents::{Attachment, Contents, IndexName};
 use crate::migration::{decode, learn_level};
+use crate::shortfall::Shortfall;
 use crate::target::Target;
 use crate::tuning::{CONCURRENT_FILES, SAMPLED_OBJECTS, UNCHECKED_OBJECTS};
 
@@ -40,6 +41,7 @@ pub struct AtCut {
     pub next_attachment: u64,
     /// They hold for every restore of this backup.
     pub assurances: Assurances,
+    pub shortfall: Shortfall,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -63,6 +65,7 @@ pub struct Summary {
     pub groups: usize,
     pub event_bytes: u64,
     pub assurances: Assurances,
+    pub shortfall: Shortfall,
 }
 
 impl Backup {
@@ -154,6 +157,7 @@ impl Backup {
             groups: Catalog::decode(saved)?.group_count(),
             event_bytes,
             assurances,
+            shortfall: self.at_cut()?.shortfall.clone(),
         })
     }
 

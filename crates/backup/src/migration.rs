@@ -28,6 +28,8 @@ static RELEASE_0_4: LazyLock<Migration> = LazyLock::new(|| {
         .reads::<Index>("Index")
         .reads::<AccessRecords>("list((text, bytes))")
         .reads::<Vec<WriterEvent>>("list(WriterEvent)")
+        .added("AtCut", "shortfall")
+        .dispensable("AtCut", "shortfall")
         .build_reversible(OLDEST_LEVEL)
 });
 

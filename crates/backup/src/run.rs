@@ -28,6 +28,7 @@ use crate::needs::{Inventory, Needed};
 use crate::offline::Coverage;
 use crate::overtaking::Holds;
 use crate::progress::Progress;
+use crate::shortfall::Shortfall;
 use crate::target::Target;
 use crate::tuning::{ALWAYS_LISTED_FILES, CONCURRENT_FILES, LISTING_BUDGET, PROGRESS_SAVED_EVERY};
 use crate::writers::{Extent, Feeds};
@@ -58,6 +59,9 @@ pub struct Run {
     pub(crate) files_checked: Option<Timestamp>,
     /// They are saved with each of its backups.
     pub assurances: Assurances,
+    /// Of an offline backup.
+    pub(crate) shortfall: Shortfall,
+    pub(crate) whole_until: Option<Timestamp>,
 }
 
 pub struct Saved {
@@ -67,7 +71,7 @@ pub struct Saved {
     pub files_checked: Option<Timestamp>,
     /// What an offline backup that accepts a loss has gone on without, for an operator.
     pub gaps: Vec<String>,
-    /// Of an offline backup, which is not as of the time in its name.
+    /// Of an offline backup.
     pub coverage: Option<Coverage>,
     /// Indexes that this one makes needless.
     pub(crate) superseded: Vec<String>,
@@ -142,6 +146,8 @@ impl Run {
             next_attachment: 0,
             is_broken: false,
             assurances: Assurances::default(),
+            shortfall: Shortfall::default(),
+            whole_until: None,
             files_checked,
             env,
             kind,
@@ -204,7 +210,7 @@ impl Run {
         loop {
             self.copier.progress.begin("taking a cut", 0);
             holds.delay_deletions(&self.copier.client, true).await?;
-            let time = self.env.wall_clock();
+            let time = self.whole_until.into_iter().fold(self.env.wall_clock(), Timestamp::min);
             let Some((cut, wanted)) = self.take_cut().await? else {
                 backoff.wait(&self.env).await;
                 continue;
@@ -318,6 +324,7 @@ impl Run {
             access,
             next_attachment: self.next_attachment,
             assurances: self.assurances,
+            shortfall: self.shortfall.clone(),
         });
         let index = Index { at_cut, ..self.index.clone() };
         let (name, superseded) = self.write_index(self.kind, time, encode(&self.env, &index)?).await?;
@@ -326,7 +333,7 @@ impl Run {
             backup: Backup { name, index },
             copied_bytes,
             files_checked: self.files_checked,
-            gaps: Vec::new(),
+            gaps: self.shortfall.gaps.clone(),
             coverage: None,
             superseded,
         })

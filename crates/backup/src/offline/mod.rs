@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use anabranch_client::Client;
 use anabranch_host::backup::cluster_folder;
-use anabranch_model::{ClusterId, ContainerId, Error, Level, Result};
+use anabranch_model::{ClusterId, ContainerId, Error, Level, Result, Timestamp};
 use anabranch_platform::Disk;
 use anabranch_registry::records::LEAST_QUORUM;
 use anabranch_storage::LongTerm;
@@ -36,7 +36,7 @@ use self::private_cluster::{PrivateCluster, out_of_step};
 use self::remains::Remains;
 use crate::index::Backup;
 use crate::tuning::{SLOWEST_SEARCH_BYTES_PER_S, SPARE_LOG_BYTES};
-use crate::{Kind, Progress, Run, Saved, Target};
+use crate::{Kind, Progress, Run, Saved, Shortfall, Target};
 
 pub struct OfflineBackup {
     /// The log servers', each with a name for messages.
@@ -87,10 +87,10 @@ impl OfflineBackup {
         let census = journals.census()?;
         census.require_enough(self.log_servers).or_else(|doubt| gaps.note(doubt))?;
         let coverage = census.coverage();
-        let described = |saved| {
-            let gaps = gaps.all();
-            let whole_until = coverage.whole_until.filter(|_| gaps.is_empty());
-            Saved { gaps, coverage: Some(Coverage { whole_until, ..coverage }), ..saved }
+        let whole_until = coverage.whole_until;
+        let described = |saved: Saved| {
+            let whole_until = whole_until.filter(|_| saved.gaps.is_empty());
+            Saved { coverage: Some(Coverage { whole_until, ..coverage }), ..saved }
         };
         let storage = Target::new(env, self.storage.clone(), Some(self.patience));
         let folder = find_folder(&storage, journals.cluster, self.storage_folder.as_deref()).await?;
@@ -106,7 +106,7 @@ impl OfflineBackup {
             let saved = tokio::select! {
                 biased;
                 error = cluster.disagreement() => Err(error),
-                saved = self.back_up_whole(&cluster, &client, containers, &gaps) => saved,
+                saved = self.back_up_whole(&cluster, &client, containers, &gaps, whole_until) => saved,
             };
             match saved {
                 Ok(saved) => return Ok(described(saved)),
@@ -115,7 +115,7 @@ impl OfflineBackup {
             cluster.make_read_only().await?;
             self.delete_unfinished().await?;
         }
-        let saved = self.back_up_events(&cluster, &client, &gaps).await?;
+        let saved = self.back_up_events(&cluster, &client, &gaps, whole_until).await?;
         Ok(described(saved))
     }
 
@@ -138,6 +138,7 @@ impl OfflineBackup {
         client: &Client,
         containers: BTreeSet<ContainerId>,
         gaps: &Gaps,
+        whole_until: Option<Timestamp>,
     ) -> Result<Saved> {
         self.watch(cluster, cluster.await_takeovers(client, containers, &self.progress)).await?;
         let saved = async {
@@ -148,14 +149,20 @@ impl OfflineBackup {
                     never = gaps.give_up_pieces(&self.target.env, client) => match never {},
                 }
             }
-            self.watch(cluster, self.back_up(client)).await
+            self.watch(cluster, self.back_up(client, gaps, whole_until)).await
         };
         // Either step is refused once the logs are found to disagree, and only the status says how they do.
         let saved = saved.await;
         client.status().await?.read_only.map_or(saved, |evidence| Err(out_of_step(&evidence)))
     }
 
-    async fn back_up_events(&self, old: &PrivateCluster, source: &Client, gaps: &Gaps) -> Result<Saved> {
+    async fn back_up_events(
+        &self,
+        old: &PrivateCluster,
+        source: &Client,
+        gaps: &Gaps,
+        whole_until: Option<Timestamp>,
+    ) -> Result<Saved> {
         let env = &self.target.env;
         let new = PrivateCluster::new(env, ClusterId(env.secret().max(1)));
         let client =
@@ -168,7 +175,7 @@ impl OfflineBackup {
             copied = remains.copy_to(&client) => copied?,
             never = gaps.give_up_pieces(env, source) => match never {},
         }
-        self.watch(&new, self.back_up(&client)).await
+        self.watch(&new, self.back_up(&client, gaps, whole_until)).await
     }
 
     /// Does as `anabranch stream accept-loss` does, for every stream.
@@ -195,8 +202,15 @@ impl OfflineBackup {
         Ok(())
     }
 
-    async fn back_up(&self, client: &Client) -> Result<Saved> {
+    async fn back_up(&self, client: &Client, gaps: &Gaps, whole_until: Option<Timestamp>) -> Result<Saved> {
         let mut run = Run::start(client, &self.target, Kind::Single, &self.progress).await?;
+        (run.shortfall, run.whole_until) =
+            (Shortfall { gaps: gaps.all(), is_undated: whole_until.is_none() }, whole_until);
+        if !run.shortfall.gaps.is_empty() {
+            // The formats of an earlier release have no place for them.
+            let level = self.target.env.level();
+            level.raise(level.build.level);
+        }
         if self.was_secure {
             run.note_access_lost();
         }

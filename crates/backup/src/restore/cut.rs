@@ -1,13 +1,16 @@
-//! Keeps the cut at which a restored cluster began, in its long-term storage. The backup may go, and so may any stream.
+//! Keeps the cut at which a restored cluster began, and what its backup may lack, in its long-term storage. The backup may go, and so may any stream.
 
 use anabranch_client::Client;
 use anabranch_host::backup::cluster_folder;
-use anabranch_model::{ClusterId, Cut, Error, Result, Token};
+use anabranch_model::{ClusterId, Cut, Error, Result, Token, codec};
 use anabranch_registry::Restoration;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::shortfall::Shortfall;
 use crate::target::Target;
 use crate::tuning::CONCURRENT_FILES;
+
+const SHORTFALL: &str = "-shortfall";
 
 pub(super) fn name(cluster: ClusterId, from: &Restoration) -> String {
     let (number, time) = from.backup;
@@ -25,6 +28,25 @@ pub async fn find(storage: &Target, client: &Client, from: &Restoration) -> Resu
         // Release 0.2.0 kept none.
         Err(Error::NotFound(_)) => of_living_streams(client).await,
         text => Ok(String::from_utf8_lossy(&text?).parse::<Token>()?.0),
+    }
+}
+
+pub async fn save_shortfall(
+    storage: &Target,
+    cluster: ClusterId,
+    from: &Restoration,
+    it: &Shortfall,
+) -> Result<()> {
+    match *it == Shortfall::default() {
+        true => Ok(()),
+        false => storage.write_file(&(name(cluster, from) + SHORTFALL), codec::encode(it)).await,
+    }
+}
+
+pub async fn find_shortfall(storage: &Target, cluster: ClusterId, from: &Restoration) -> Result<Shortfall> {
+    match storage.read_file(&(name(cluster, from) + SHORTFALL)).await {
+        Err(Error::NotFound(_)) => Ok(Shortfall::default()),
+        encoded => codec::decode(&encoded?),
     }
 }
 

@@ -34,6 +34,7 @@ use crate::contents::Contents;
 use crate::index::Backup;
 use crate::needs::{Inventory, require_faultless};
 use crate::progress::Progress;
+use crate::shortfall::Shortfall;
 use crate::target::Target;
 use crate::tuning::{CONCURRENT_FILES, STATUS_TIMEOUT};
 use crate::verify::Verifier;
@@ -62,6 +63,7 @@ pub struct Restored {
     pub from: Restoration,
     /// Where the backup ends, in the new cluster's terms.
     pub cut: Cut,
+    pub shortfall: Shortfall,
     /// The cluster had been created before this restore began.
     pub existed: bool,
     /// An administrator's, if the backup's are suspended.
@@ -94,7 +96,9 @@ impl Restore {
         let (cut, ()) = futures::try_join!(cut, self.tidy(from.folder.unwrap_or(cluster)))?;
         locks::lift(self.storage.as_ref().unwrap_or(&self.target), &client, &from, self.assurances).await?;
         let token = locks::issue_admin_token(&self.target.env, &client, &from).await?;
-        Ok(Restored { cluster, from, cut, existed: existing.is_some(), token })
+        let shortfall =
+            cut::find_shortfall(self.storage.as_ref().unwrap_or(&self.target), cluster, &from).await?;
+        Ok(Restored { cluster, from, cut, shortfall, existed: existing.is_some(), token })
     }
 
     /// Whether the cluster came from this location, and in this way.
@@ -210,7 +214,9 @@ impl Restore {
                 // Only once, or it would never catch up with a standby.
                 self.require_still_chosen(&backup).await?;
             }
-            cut::save(self.storage.as_ref().unwrap_or(target), cluster, &from, backup.summary()?.cut).await?;
+            let (storage, summary) = (self.storage.as_ref().unwrap_or(target), backup.summary()?);
+            cut::save_shortfall(storage, cluster, &from, &summary.shortfall).await?;
+            cut::save(storage, cluster, &from, summary.cut).await?;
             let mut own_locks = seeds.own_locks;
             own_locks.tokens = seeds.access.as_ref().map_or(Ok(Vec::new()), Tokens::not_suspended_among)?;
             locks::save(self.storage.as_ref().unwrap_or(target), cluster, &from, &own_locks).await?;

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anabranch_backup::{
-    Backup, Folder, Following, IndexName, Keep, Kind, Progress, Pruned, Run, Saved, Summary, Target,
+    Backup, Folder, Following, IndexName, Keep, Kind, Progress, Pruned, Run, Saved, Shortfall, Summary,
+    Target,
 };
 use anabranch_http::{Guard, monitor};
-use anabranch_model::{Address, Error, Token};
+use anabranch_model::{Address, Error, Timestamp, Token};
 use anabranch_platform::{Backoff, Env};
 use anabranch_storage::Location;
 use anyhow::{Context, Result, ensure};
@@ -221,7 +222,20 @@ fn describe(name: IndexName, summary: &Summary) -> Value {
         "streams": summary.cut.positions.len(), "groups": summary.groups, "bytes": summary.event_bytes,
         "cut": Token(summary.cut.clone()).to_string(),
         "names_never_reused": summary.assurances.names_never_reused, "keep_tokens": summary.assurances.keep_tokens,
+        "gaps": summary.shortfall.gaps, "whole_until": summary.shortfall.whole_until(name.time),
     })
+}
+
+/// What the backup that has this time in its name is known to have. It ends with a space or a line break.
+pub(super) fn describe_extent(shortfall: &Shortfall, at: Timestamp) -> String {
+    match (shortfall.whole_until(at), &shortfall.gaps[..]) {
+        (Some(until), _) => format!("It has all that was acknowledged before {}. ", time(until)),
+        (None, []) => "It is an offline backup, which does not show up to which time it is whole. ".into(),
+        (None, gaps) => format!(
+            "It may lack acknowledged events of any time, since it has these gaps:\n  {}\n",
+            gaps.join("\n  ")
+        ),
+    }
 }
 
 fn confirm(
@@ -265,7 +279,14 @@ async fn list(target: &Target, output: Output) -> Result<()> {
         let rest = summary.as_ref().map_or_else(Error::to_string, |it| {
             format!("{}\t{}\t{}\t{}", it.source, it.cut.positions.len(), it.groups, size(it.event_bytes))
         });
-        format!("{}\t{}\t{}\t{rest}", name.number, time(name.time), name.kind)
+        let as_of = match summary.as_ref().map(|it| &it.shortfall) {
+            Ok(Shortfall { gaps, .. }) if !gaps.is_empty() => {
+                format!("{}, with {} gaps", time(name.time), gaps.len())
+            }
+            Ok(Shortfall { is_undated: true, .. }) => format!("{} or earlier", time(name.time)),
+            _ => time(name.time).to_string(),
+        };
+        format!("{}\t{as_of}\t{}\t{rest}", name.number, name.kind)
     })
 }
 
@@ -293,13 +314,14 @@ async fn verify(
         let advice = "delete any damaged objects and take another backup, or restore an earlier one";
         return Err(Error::Damaged(format!("backup {number} cannot be restored whole; {advice}")).into());
     }
-    let mut json = describe(backup.name, &backup.summary()?);
+    let summary = backup.summary()?;
+    let mut json = describe(backup.name, &summary);
     json["files_checked"] = json!(began);
-    let (at, began) = (time(at), time(began));
-    output.show(
-        &json,
-        format!("Backup {number}, as of {at}, is whole. Every byte of it has been read since {began}."),
-    )
+    let verdict = match summary.shortfall.whole_until(at) {
+        Some(at) => format!("Backup {number}, as of {}, is whole. ", time(at)),
+        None => format!("Backup {number} is as it was saved. {}", describe_extent(&summary.shortfall, at)),
+    };
+    output.show(&json, format!("{verdict}Every byte of it has been read since {}.", time(began)))
 }
 
 async fn prune(target: &Target, keep: Keep, output: Output, progress: &Progress) -> Result<()> {

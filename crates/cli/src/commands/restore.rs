@@ -12,7 +12,7 @@ use super::backup::{open, open_existing};
 use crate::connection::ClientArgs;
 use crate::logs::CopiesArg;
 use crate::node::RegistryArgs;
-use crate::output::{Output, time};
+use crate::output::Output;
 use crate::progress::{run_on_cores, showing};
 
 #[derive(Args)]
@@ -133,7 +133,7 @@ async fn give_up_waiting(env: &Env, progress: &Progress, client: &ClientArgs) ->
 }
 
 fn confirm(
-    Restored { cluster, from, cut, existed, token }: Restored,
+    Restored { cluster, from, cut, shortfall, existed, token }: Restored,
     assured: Assurances,
     output: Output,
 ) -> Result<()> {
@@ -146,7 +146,7 @@ fn confirm(
     let json = json!({
         "state": if existed { "exists" } else { "restored" }, "cluster": cluster.to_string(),
         "source": source.to_string(), "backup": number, "time": at, "cut": cut.to_string(),
-        "source_cut": source_cut.to_string(),
+        "source_cut": source_cut.to_string(), "gaps": shortfall.gaps, "whole_until": shortfall.whole_until(at),
         "names_locked": locks_names, "tokens_suspended": suspends_tokens, "token": token,
     });
     let verb = if existed { "had already been restored" } else { "has been restored" };
@@ -166,8 +166,8 @@ fn confirm(
     }
     let text = format!(
         "Cluster {cluster} {verb} from backup {number} of cluster {source}, and is serving.\n{locks}\
-         It has all that was acknowledged before {}. The backup ends at this cut:\n{cut}",
-        time(at)
+         {}The backup ends at this cut:\n{cut}",
+        super::backup::describe_extent(&shortfall, at)
     );
     output.confirm(&json, text)
 }

@@ -28,7 +28,12 @@ async fn require_refusal(rig: &Rig, saying: &str, change: impl FnOnce(&mut Offli
 /// Gives the size of the events that are saved, and the gaps.
 async fn accept_loss(rig: &Rig) -> (u64, String) {
     let saved = back_up(rig, |it| it.accepts_loss = true).await;
-    let gaps = saved.as_ref().unwrap().gaps.join("\n");
+    let Saved { gaps, backup, .. } = saved.as_ref().unwrap();
+    let shortfall = backup.summary().unwrap().shortfall;
+    assert!(
+        shortfall.gaps == *gaps && (gaps.is_empty() || shortfall.whole_until(backup.name.time).is_none())
+    );
+    let gaps = gaps.join("\n");
     (event_bytes(saved), gaps)
 }
 
