@@ -7,6 +7,8 @@ use crate::Partition;
 
 /// The events of one of its shards share a routing key, which keeps them in order.
 pub const COORDINATORS_STREAM: &str = "kafka-listeners.coordinators";
+/// The listeners' other stream. It is made when a partition first has something to save.
+pub const CHECKPOINTS_STREAM: &str = "kafka-listeners.checkpoints";
 /// Stored entries depend on it, so it can never change.
 pub const COORDINATOR_SHARDS: u32 = 32;
 /// Names the row that an event of that log replaces.

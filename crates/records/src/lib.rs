@@ -17,7 +17,7 @@ mod tests;
 pub use batch::{Batch, Flaw, MAX_BATCH_BYTES, Producer};
 pub use codec::MAX_UNPACKED_BYTES;
 pub use compaction::{Subkeys, Thinner, Version};
-pub use coordinators::{COORDINATOR_SHARDS, COORDINATORS_STREAM, LossNotice, ROW_HEADER};
+pub use coordinators::{CHECKPOINTS_STREAM, COORDINATOR_SHARDS, COORDINATORS_STREAM, LossNotice, ROW_HEADER};
 pub use offsets::OffsetCounter;
 pub use partition::{MAX_PARTITIONS, Partition};
 pub use record::{Record, RecordHeaders, Records};

@@ -58,7 +58,7 @@ impl StoredBatch {
         self.to_event_at(Timestamp(time_ms.saturating_mul(1000)))
     }
 
-    pub(crate) fn to_event_at(&self, time: Timestamp) -> Result<Event> {
+    pub fn to_event_at(&self, time: Timestamp) -> Result<Event> {
         let (link, scoped_id) =
             (self.link.map(u64::to_le_bytes), self.sender.scoped_id.map(i64::to_le_bytes));
         let mut headers = Vec::from_iter(link.as_ref().map(|link| (LINK, &link[..])));

@@ -14,6 +14,7 @@ mod journals;
 mod overlay;
 mod private_cluster;
 mod remains;
+mod topic;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

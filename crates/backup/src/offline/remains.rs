@@ -12,11 +12,13 @@ use std::time::Duration;
 use anabranch_client::{Client, ReadOptions, Reader, Start, Stream, Writer};
 use anabranch_model::{ContainerId, Error, LOSS_MARKER, Offset, Place, Position, Result, Segment};
 use anabranch_platform::{Backoff, Env};
+use anabranch_records::{CHECKPOINTS_STREAM, COORDINATORS_STREAM};
 use anabranch_wire::calls::control::{Lack, StreamSummary};
 use anabranch_wire::calls::events::Subscribe;
 use futures::future::join_all;
 
 use super::gaps::Gaps;
+use super::topic::TopicCopy;
 use crate::progress::Progress;
 
 pub struct Remains<'a> {
@@ -30,26 +32,52 @@ pub struct Remains<'a> {
 impl Remains<'_> {
     pub async fn copy_to(&self, target: &Client) -> Result<()> {
         self.gaps.name(
-            "only events are saved, under new positions: no group, state or named writer, and no stream whose creation is \
-             lost. A key or a commit may lack some of its events"
+            "only events are saved, under new positions: no group, state or named writer, none of Kafka's groups or \
+             transactional ids, and no stream whose creation is lost. A key or a commit may lack some of its events"
                 .into(),
         );
         self.progress.begin("finishing merges", 0);
         let streams = self.patiently(self.await_read_only_leader()).await?;
         let merged_by = self.env.now() + self.patience;
-        for summary in streams.into_iter().filter(|it| it.name.as_changelog().is_none()) {
-            self.progress.begin(format!("copying stream {}", summary.name), summary.bytes);
-            let StreamSummary { name, segments, settings, compaction, .. } = summary;
-            let from = self.patiently(self.source.stream(name.as_str())).await?;
-            let to =
-                self.patiently(target.create_stream(name.as_str(), segments, Default::default())).await?;
-            let mut copy = StreamCopy { remains: self, stream: &from, writer: to.writer() };
-            copy.await_merges(merged_by).await?;
-            copy.run().await?;
-            self.patiently(to.configure(settings)).await?;
-            if compaction.is_some() {
-                self.patiently(to.set_compaction(compaction)).await?;
+        for summary in streams {
+            let name = summary.name.clone();
+            if name.as_changelog().is_some()
+                || [CHECKPOINTS_STREAM, COORDINATORS_STREAM].contains(&name.as_str())
+            {
+                continue;
             }
+            self.progress.begin(format!("copying stream {name}"), summary.bytes);
+            match self.copy_stream(summary, target, merged_by).await {
+                Err(Error::Invalid(why)) => {
+                    self.gaps.name(format!("stream {name} cannot be copied whole: {why}"))
+                }
+                copied => copied?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn copy_stream(
+        &self,
+        summary: StreamSummary,
+        target: &Client,
+        merged_by: std::time::Instant,
+    ) -> Result<()> {
+        let StreamSummary { name, segments, settings, compaction, partitions, .. } = summary;
+        let (name, from) = (name.as_str(), self.patiently(self.source.stream(name.as_str())).await?);
+        let (to, topic) = match partitions {
+            None => (self.patiently(target.create_stream(name, segments, Default::default())).await?, None),
+            Some(_) => {
+                let topic = TopicCopy::new(self.patiently(self.source.topic(name)).await?.1);
+                (self.patiently(topic.create(target, name, segments)).await?, Some(topic))
+            }
+        };
+        let mut copy = StreamCopy { remains: self, stream: &from, topic, writer: to.writer() };
+        copy.await_merges(merged_by).await?;
+        copy.run().await?;
+        self.patiently(to.configure(settings)).await?;
+        if compaction.is_some() {
+            self.patiently(to.set_compaction(compaction)).await?;
         }
         Ok(())
     }
@@ -75,6 +103,7 @@ impl Remains<'_> {
 struct StreamCopy<'a> {
     remains: &'a Remains<'a>,
     stream: &'a Stream,
+    topic: Option<TopicCopy>,
     writer: Writer,
 }
 
@@ -109,8 +138,12 @@ impl StreamCopy<'_> {
         let (compacted, described, head) = remains.patiently(facts).await?;
         let cut = compacted.as_ref().map_or(&[][..], |it| &it.places);
         for part in cut {
-            let options =
-                ReadOptions { until: compacted.clone(), keys: part.range, ..ReadOptions::default() };
+            let options = ReadOptions {
+                until: compacted.clone(),
+                keys: part.range,
+                keeps_batches: true,
+                ..ReadOptions::default()
+            };
             if let Err(error) =
                 self.copy_all(&mut remains.patiently(stream.reader(options)).await?, &[]).await?
             {
@@ -153,7 +186,13 @@ impl StreamCopy<'_> {
             self.remains.progress.advance(events.iter().map(|it| it.encoded().len()).sum());
             let write = async {
                 for stored in events.into_iter().filter(|it| !it.is_before(cut)) {
-                    drop(self.writer.write_event(stored.event).await?);
+                    let event = match &mut self.topic {
+                        Some(topic) => topic.convert(stored)?,
+                        None => Some(stored.event),
+                    };
+                    if let Some(event) = event {
+                        drop(self.writer.write_as_stored(event).await?);
+                    }
                 }
                 Ok(())
             };
@@ -177,6 +216,7 @@ impl StreamCopy<'_> {
                 from: Start::At(at(from)),
                 until: Some(at(until)),
                 keys: segment.range,
+                keeps_batches: true,
                 ..ReadOptions::default()
             };
             let mut reader = self.remains.patiently(stream.reader(options)).await?;

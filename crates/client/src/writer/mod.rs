@@ -23,7 +23,7 @@ use futures::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::append::{AppendSender, Layout, Named, SegmentMapCache};
-use crate::kind::Placed;
+use crate::kind::{Placed, StreamKind};
 use crate::prefetch::prefetch;
 use crate::transport::{Hosts, Sent};
 use lane::Pending;
@@ -131,6 +131,12 @@ impl Writer {
     pub async fn write_event(&mut self, event: Event) -> Result<Ack> {
         let event = self.outlet.map_cache.kind.place(Cow::Owned(event))?;
         self.accept(self.last.next(), event).await
+    }
+
+    /// For an event that was read with `keeps_batches` from a stream of the same kind, and so is placed already.
+    #[doc(hidden)]
+    pub async fn write_as_stored(&mut self, event: Event) -> Result<Ack> {
+        self.accept(self.last.next(), StreamKind::Plain.place(Cow::Owned(event))?).await
     }
 
     /// Waits until all that this writer has accepted is saved. A refusal means that nothing since the last flush was.

@@ -8,6 +8,7 @@ use anabranch_model::{
     Compaction, Event, NewEvent, OffsetGap, Position, Result, StreamName, Timestamp, codec, formats,
 };
 use anabranch_platform::{Backoff, Env};
+pub use anabranch_records::CHECKPOINTS_STREAM;
 use anabranch_records::Partition;
 use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
@@ -18,8 +19,6 @@ use super::log::{Log, Stretch};
 use super::producers::Producers;
 use crate::own_streams;
 
-/// It is made when a partition first has something to save.
-pub const CHECKPOINTS_STREAM: &str = "kafka-listeners.checkpoints";
 const VERSION: u8 = formats::CHECKPOINTS.version;
 /// A look-up reads through one of them.
 const SEGMENTS: u32 = 8;

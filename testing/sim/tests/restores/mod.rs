@@ -77,13 +77,22 @@ async fn replace(site: &Deployment, heir: ClusterId, hosts: usize) -> Arc<Deploy
 }
 
 async fn replace_with(site: &Deployment, heir: ClusterId, tuning: Tuning) -> Arc<Deployment> {
+    replace_on(site, site.backend.clone(), heir, tuning).await
+}
+
+async fn replace_on(
+    site: &Deployment,
+    storage: anabranch_storage::file_store::MemoryBackend,
+    heir: ClusterId,
+    tuning: Tuning,
+) -> Arc<Deployment> {
     for process in site.cluster.processes() {
         process.lose_for_good();
         process.node.disk().wipe();
     }
     site.world().sleep(30 * SECOND).await;
     let cluster = Cluster::start_without_init(site.world(), tuning.shape.clone());
-    let site = Deployment::on_storage(site.backend.clone(), cluster, tuning);
+    let site = Deployment::on_storage(storage, cluster, tuning);
     // The restore then comes to the id that the simulator has drawn.
     site.registry().put("nonce", &RestoreNonce(heir.0 ^ site.cluster.id.0)).await.unwrap();
     site

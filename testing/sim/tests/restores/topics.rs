@@ -106,6 +106,39 @@ fn kafka_streams_is_made_to_drop_a_store_that_is_newer_than_the_backup() {
     });
 }
 
+#[test]
+fn a_backup_of_only_the_events_keeps_topics_with_their_names_and_offsets() {
+    World::run(1, async |world| {
+        let mut tuning = with_listeners();
+        (tuning.host.tier_after, tuning.shape.file_bytes) = (3600 * SECOND, 32 << 10);
+        let old = Deployment::start(&world, tuning).await;
+        let client = old.client().await;
+        client.create_topic("_schemas", 2, None, Default::default()).await.unwrap();
+        let topic = client.create_topic(TOPIC, 1, None, Default::default()).await.unwrap();
+        produce(&old, "deleted").await;
+        write(&topic, "key").await;
+        produce(&old, "kept").await;
+        topic.change_topic(anabranch_client::TopicChange::DeleteRecords([(0, 1)].into())).await.unwrap();
+        let before = read_from(&old, 1).await;
+        let mut writer = client.create_stream("holed", 1, Default::default()).await.unwrap().writer();
+        for payload in ["the needle".into(), "hay".repeat(40_000)] {
+            writer.write("key", payload).await.unwrap().await.unwrap();
+        }
+        old.stop_for_good();
+        for disk in old.cluster.log_servers.iter().map(|it| it.node.disk()) {
+            disk.find(b"the needle").into_iter().for_each(|(file, offset)| disk.flip_bit(&file, offset));
+        }
+        let location = anabranch_storage::file_store::MemoryBackend::default();
+        let saved = old.back_up_offline(&location, |it| it.accepts_loss = true).await.unwrap();
+        assert!(saved.gaps.iter().any(|it| it.contains("only events")), "{:?}", saved.gaps);
+        let site = replace_on(&old, location, saved.backup.heir(), with_listeners()).await;
+        site.finish("the promotion", promotion(&site).run()).await;
+        assert_eq!(site.client().await.stream("_schemas").await.unwrap().partitions(), Some(2));
+        assert_eq!(connect(&site).await.offset_at(TOPIC, 0, -2).await.unwrap(), Ok(1));
+        assert_eq!(read_from(&site, 1).await, before);
+    });
+}
+
 /// A native writer's record does not say where it belongs, so every count must know of the gap.
 #[test]
 fn offsets_after_a_restore_stay_when_the_records_before_them_expire() {
