@@ -158,7 +158,53 @@ impl Copier {
         Ok((copy, all_read))
     }
 
-    async fn read(&self, (container, stream): Key, copy: &StreamCopy, rest: &mut Rest) -> Result<Copied> {
+    /// Pages of named writers' numbers hold no event, so no operator accepts their loss. They are passed over if they are
+    /// damaged, and the restored cluster refuses a replay of those numbers as this one does.
+    async fn read(&self, key: Key, copy: &StreamCopy, rest: &mut Rest) -> Result<Copied> {
+        match self.read_next(key, copy, rest).await {
+            Err(Error::Damaged(why)) if key.1 != visible_stream(key.1) => {
+                tracing::warn!(why, "passing over some of the named writers' old numbers, which are lost");
+                rest.losses.push(self.find_damage(key.0, rest).await?);
+                self.read_next(key, copy, rest).await
+            }
+            read => read,
+        }
+    }
+
+    /// The first damaged stretch of the next read.
+    async fn find_damage(&self, container: ContainerId, rest: &Rest) -> Result<Range<Offset>> {
+        let (segment, Range { start: Offset(from), end: Offset(until) }) = (rest.segment, rest.next_read());
+        let is_damaged = async |start: u64, end: u64| {
+            let range = Offset(start)..Offset(end);
+            let request =
+                |no_relay| CopyEvents { no_relay, container, segment, range: range.clone(), follows: None };
+            match self.client.query_owner(container, request).await {
+                Err(Error::Damaged(_)) => Ok(true),
+                read => read.map(|_| false),
+            }
+        };
+        let (mut start, mut beyond) = (from, until);
+        while beyond - start > 1 {
+            let middle = start.midpoint(beyond);
+            if is_damaged(start, middle).await? { beyond = middle } else { start = middle }
+        }
+        let (mut last, mut end) = (start, start + 1);
+        while end < until && is_damaged(end, end + 1).await? {
+            (last, end) = (end, until.min(2 * end - start));
+        }
+        while end - last > 1 {
+            let middle = last.midpoint(end);
+            if is_damaged(middle, middle + 1).await? { last = middle } else { end = middle }
+        }
+        Ok(Offset(start)..Offset(end))
+    }
+
+    async fn read_next(
+        &self,
+        (container, stream): Key,
+        copy: &StreamCopy,
+        rest: &mut Rest,
+    ) -> Result<Copied> {
         let (segment, Range { start: from, end: until }) = (rest.segment, rest.next_read());
         let is_confirmed = self.continuity.is_confirmed(container, segment);
         let follows =

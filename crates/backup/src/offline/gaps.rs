@@ -1,6 +1,6 @@
 //! What an offline backup lacks. Unless a loss is accepted, the first gap fails it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -22,6 +22,8 @@ struct Noted {
     in_order: Vec<String>,
     distinct: BTreeSet<String>,
     is_any_in_a_log: bool,
+    /// The objects whose last read or write has failed, though they may be sound.
+    failing: BTreeMap<String, Error>,
 }
 
 impl Gaps {
@@ -52,6 +54,24 @@ impl Gaps {
             other => other.reason(),
         });
         Ok(())
+    }
+
+    pub fn note_storage_call<T>(&self, object: &str, outcome: &Result<T>) {
+        let failing = &mut self.noted.lock().failing;
+        match outcome {
+            Ok(_) | Err(Error::NotFound(_) | Error::Damaged(_)) => failing.remove(object),
+            Err(error) => failing.insert(object.into(), error.clone()),
+        };
+    }
+
+    /// Comes before anything is given up for this error. Unless that shows damage, failing storage may be all that is wrong.
+    pub fn require_loss(&self, error: &Error) -> Result<()> {
+        match self.noted.lock().failing.first_key_value() {
+            Some((object, failure)) if self.are_accepted && !matches!(error, Error::Damaged(_)) => {
+                Err(Error::Unavailable(format!("{object} may not be lost, but its storage fails: {failure}")))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// For one by which a log's state has gone back.

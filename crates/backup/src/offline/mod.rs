@@ -66,6 +66,12 @@ pub struct Scratch {
     pub storage: Arc<dyn LongTerm>,
 }
 
+/// Why a whole backup has failed. Only a fault of the source is a reason to save less.
+enum Setback {
+    OfSource(Error),
+    OfTarget(Error),
+}
+
 impl OfflineBackup {
     /// Some of its tasks last until the process ends.
     #[anabranch_platform::boxed]
@@ -106,12 +112,13 @@ impl OfflineBackup {
         if !gaps.is_any_in_a_log() {
             let saved = tokio::select! {
                 biased;
-                error = cluster.disagreement() => Err(error),
+                error = cluster.disagreement() => Err(Setback::OfSource(error)),
                 saved = self.back_up_whole(&cluster, &client, containers, &gaps, whole_until) => saved,
             };
             match saved {
                 Ok(saved) => return Ok(described(saved)),
-                Err(error) => gaps.note(error)?,
+                Err(Setback::OfSource(error)) => gaps.require_loss(&error).and_then(|()| gaps.note(error))?,
+                Err(Setback::OfTarget(error)) => return Err(error),
             }
             cluster.make_read_only().await?;
             self.delete_unfinished().await?;
@@ -140,21 +147,27 @@ impl OfflineBackup {
         containers: BTreeSet<ContainerId>,
         gaps: &Gaps,
         whole_until: Option<Timestamp>,
-    ) -> Result<Saved> {
-        self.watch(cluster, cluster.await_takeovers(client, containers, &self.progress)).await?;
+    ) -> Result<Saved, Setback> {
+        let takeovers = cluster.await_takeovers(client, containers, &self.progress);
+        self.watch(cluster, takeovers).await.map_err(Setback::OfSource)?;
         let saved = async {
             if self.accepts_loss {
                 tokio::select! {
                     biased;
-                    accepted = self.accept_losses(cluster, client, gaps) => accepted?,
+                    accepted = self.accept_losses(cluster, client, gaps) => accepted.map_err(Setback::OfSource)?,
                     never = gaps.give_up_pieces(&self.target.env, client) => match never {},
                 }
             }
-            self.watch(cluster, self.back_up(client, gaps, whole_until)).await
+            // Every stream has been cut and read by now, so only damage tells against the source.
+            self.watch(cluster, self.back_up(client, gaps, whole_until)).await.map_err(|error| match error {
+                Error::Damaged(_) | Error::Unreadable(_) => Setback::OfSource(error),
+                _ => Setback::OfTarget(error),
+            })
         };
         // Either step is refused once the logs are found to disagree, and only the status says how they do.
         let saved = saved.await;
-        client.status().await?.read_only.map_or(saved, |evidence| Err(out_of_step(&evidence)))
+        let status = client.status().await.map_err(Setback::OfSource)?;
+        status.read_only.map_or(saved, |evidence| Err(Setback::OfSource(out_of_step(&evidence))))
     }
 
     async fn back_up_events(

@@ -54,14 +54,18 @@ impl Overlay {
 impl LongTerm for Overlay {
     async fn put(&self, name: &str, parts: Vec<Bytes>) -> Result<()> {
         self.changed.lock().insert(name.into());
-        self.scratch.put(name, parts).await
+        let put = self.scratch.put(name, parts).await;
+        self.gaps.note_storage_call(name, &put);
+        put
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         if !self.is_old(name) {
             return self.scratch.get(name, range).await;
         }
-        match self.old.get(&name.replacen(&self.own_folder, &self.old_folder, 1), range).await {
+        let read = self.old.get(&name.replacen(&self.own_folder, &self.old_folder, 1), range).await;
+        self.gaps.note_storage_call(name, &read);
+        match read {
             // It then counts as damaged, as a placeholder does, and so its events can be given up.
             Err(Error::NotFound(_)) if self.gaps.are_accepted() => Ok(Bytes::new()),
             read => read,

@@ -147,6 +147,7 @@ impl StreamCopy<'_> {
             if let Err(error) =
                 self.copy_all(&mut remains.patiently(stream.reader(options)).await?, &[]).await?
             {
+                remains.gaps.require_loss(&error)?;
                 self.note(format_args!("compacted events are missing: {error}"));
             }
         }
@@ -243,6 +244,7 @@ impl StreamCopy<'_> {
                     from = offset + LOSS_MARKER.len() as u64;
                 }
                 Err(error) => {
+                    self.remains.gaps.require_loss(&error)?;
                     self.note(format_args!("events of segment {id} are missing: {error}"));
                     if is_at_damage || !matches!(error, Error::Unreadable(_) | Error::Damaged(_)) {
                         return Ok(Vec::new());

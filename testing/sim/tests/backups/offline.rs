@@ -1,11 +1,17 @@
 //! An offline backup has all that was acknowledged, or fails. The `offline` scenarios have the storms.
 
-use anabranch_backup::{Kind, OfflineBackup, Progress, Run, Saved};
-use anabranch_model::{LogId, Result};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anabranch_backup::{Kind, OfflineBackup, Progress, Run, Saved, Target};
+use anabranch_model::{Error, LogId, Result};
 use anabranch_platform::{AlignedBuffer, Disk};
 use anabranch_sim::pipeline::Tuning;
 use anabranch_storage::file_store::MemoryBackend;
+use anabranch_storage::{Listing, LongTerm};
 use anabranch_world::World;
+use bytes::Bytes;
 
 use crate::backups::location::Location;
 use crate::rig::{AGES, Rig, SECOND, tiering_soon};
@@ -124,6 +130,85 @@ fn a_missing_object_is_named() {
             );
         });
     }
+}
+
+#[test]
+fn nothing_is_given_up_for_a_storage_or_a_location_that_only_fails() {
+    for is_the_location in [false, true] {
+        World::run(0, async |world| {
+            let rig = Rig::start(&world, tiering_soon(), 3).await;
+            rig.write(KEYS, 10).await.unwrap();
+            rig.await_tiering().await;
+            rig.deployment.stop_for_good();
+            let saved = back_up(&rig, |it| {
+                it.accepts_loss = true;
+                match is_the_location {
+                    true => {
+                        let failing = FailsAtFirst(it.scratch.storage.clone(), "backups/", 1.into());
+                        it.target = Target::new(&world.env(), Arc::new(failing), Some(SECOND));
+                    }
+                    false => {
+                        it.storage = Arc::new(FailsAtFirst(it.storage.clone(), "/stream-", u32::MAX.into()))
+                    }
+                }
+            });
+            assert!(saved.await.is_err());
+        });
+    }
+}
+
+/// Refuses so many reads and writes of the objects whose names have this in them.
+struct FailsAtFirst(Arc<dyn LongTerm>, &'static str, AtomicU32);
+
+impl FailsAtFirst {
+    fn admit(&self, name: &str) -> Result<()> {
+        let fails =
+            name.contains(self.1) && self.2.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok();
+        if fails { Err(Error::Denied("it is switched off".into())) } else { Ok(()) }
+    }
+}
+
+#[async_trait::async_trait]
+impl LongTerm for FailsAtFirst {
+    async fn put(&self, name: &str, parts: Vec<Bytes>) -> Result<()> {
+        self.admit(name)?;
+        self.0.put(name, parts).await
+    }
+
+    async fn get(&self, name: &str, range: std::ops::Range<u64>) -> Result<Bytes> {
+        self.admit(name)?;
+        self.0.get(name, range).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Listing> {
+        self.0.list(prefix).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        self.0.delete(name).await
+    }
+}
+
+#[test]
+fn a_lost_page_of_a_named_writers_numbers_costs_nothing_else() {
+    World::run(0, async |world| {
+        let rig = Rig::start(&world, tiering_soon(), 4).await;
+        let mut writer = rig.stream.named_writer("till").await.unwrap();
+        for number in 1..4000_u64 {
+            let number = 500 * number + number * number % 499;
+            writer.write(anabranch_model::Sequence(number), number.to_string(), "paid").await.unwrap();
+        }
+        writer.flush().await.unwrap();
+        rig.await_tiering().await;
+        world.sleep(30 * SECOND).await;
+        rig.deployment.stop_for_good();
+        let whole = event_bytes(back_up(&rig, |_| {}).await);
+        let is_page = |name: &String| name.split('/').any(|it| it.starts_with("stream-") && it.len() > 20);
+        let page = rig.deployment.objects().into_keys().find(is_page).unwrap();
+        rig.deployment.backend.lose(&page);
+        let (bytes, gaps) = accept_loss(&rig).await;
+        assert!(bytes > whole * 9 / 10 && !gaps.contains("only events"), "{bytes} of {whole} bytes: {gaps}");
+    });
 }
 
 /// The marks show nothing, since one folder is counted as missing.
