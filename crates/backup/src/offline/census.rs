@@ -2,14 +2,16 @@
 //!
 //! Whatever was acknowledged was on two servers at least, and so was each log's list of ledgers. So all the keepers and
 //! ledgers' members but one must have a sound folder. The keepers' files name them. Where they do not, only the operator's
-//! count can say that none is left out.
+//! count can say that none is left out. A closed ledger that the folders have whole needs no more of its members, which
+//! is so of every one that a removed server was in.
 //!
 //! Nothing tells a server's last folder from an older copy of it. But each says when it was last written.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use anabranch_log_server::OfflineJournal;
-use anabranch_model::{Error, NodeName, Result, Timestamp};
+use anabranch_model::{Error, LedgerNumber, LogId, Lsn, NodeName, Result, Timestamp};
 use anabranch_registry::records::{LEAST_QUORUM, LogRecord};
 use anabranch_wire::calls::keepers::KeptLogs;
 
@@ -30,6 +32,8 @@ pub struct Census<'a> {
     journals: &'a [OfflineJournal],
     /// The keepers, and the members of every ledger that they list.
     named: BTreeSet<NodeName>,
+    /// How many servers without a folder are left out of those, since they were only in closed ledgers that are here whole.
+    needless: usize,
     /// No folder has a ledger that is later than those, and no log is unlisted.
     names_all: bool,
 }
@@ -43,22 +47,32 @@ impl<'a> Census<'a> {
         for (log, one) in known().flat_map(|(_, logs)| logs) {
             kept.entry(*log).or_default().merge(one.clone());
         }
+        let mut former = BTreeSet::new();
         for (log, kept) in &kept {
-            for ledger in LogRecord::from_kept(kept)?.into_iter().flat_map(|it| it.ledgers) {
+            let ledgers = Vec::from_iter(LogRecord::from_kept(kept)?.into_iter().flat_map(|it| it.ledgers));
+            for (index, ledger) in ledgers.iter().enumerate() {
                 last_ledgers.insert(*log, ledger.number);
-                named.extend(ledger.servers().cloned());
+                let entries = ledgers.get(index + 1).map(|next| ledger.first..next.first);
+                match entries.is_some_and(|entries| are_all_held(journals, *log, ledger.number, entries)) {
+                    true => former.extend(ledger.servers().cloned()),
+                    false => named.extend(ledger.servers().cloned()),
+                }
             }
         }
         let mut held = journals.iter().flat_map(OfflineJournal::ledgers);
         let names_all = held.all(|(log, ledger, _)| last_ledgers.get(&log) >= Some(&ledger));
-        Ok(Self { journals, named, names_all })
+        let is_needed = |server: &NodeName| !names_all || journals.iter().any(|it| it.server() == server);
+        named.extend(former.iter().filter(|it| is_needed(it)).cloned());
+        let needless = former.difference(&named).count();
+        Ok(Self { journals, named, needless, names_all })
     }
 
     /// A count can only add to the doubt, unless the folders do not name the servers.
     pub fn require_enough(&self, counted: Option<usize>) -> Result<()> {
         let absent = self.named.iter().filter(|it| self.folder_of(it).is_none());
         let absent = Vec::from_iter(absent.map(NodeName::as_str));
-        let missing = counted.map_or(absent.len(), |it| it - self.journals.len());
+        let missing =
+            counted.map_or(absent.len(), |it| (it - self.journals.len()).saturating_sub(self.needless));
         if absent.len() > missing {
             return Err(doubt(format!(
                 "these folders show that the cluster has had a further log server: {}. Find each folder, or leave out \
@@ -84,7 +98,7 @@ impl<'a> Census<'a> {
                  --log-servers how many the cluster had, with any that are down or lost",
             ));
         }
-        if missing == 0 && self.has_unexplained_marks() {
+        if missing + self.needless == 0 && self.has_unexplained_marks() {
             return Err(doubt(
                 "these folders show that the cluster has had a further log server, or that one of them is old. Find that \
                  folder, or count its server in --log-servers even if it was removed",
@@ -115,6 +129,22 @@ impl<'a> Census<'a> {
             marks().fold(0, |sum: u64, it| sum.saturating_add(it.own.0).saturating_add(UNSTORED_MARKS));
         marks().any(|it| it.total > explained)
     }
+}
+
+/// Whether sound folders have these entries of the ledger's owner, from the first of them that any folder has of any owner.
+fn are_all_held(journals: &[OfflineJournal], log: LogId, ledger: LedgerNumber, entries: Range<Lsn>) -> bool {
+    let (mut own, mut first) = (BTreeSet::new(), entries.end);
+    for journal in journals {
+        for (_, number, _) in journal.ledgers().filter(|it| it.0 == log) {
+            for lsn in journal.entries(log, number).map(|it| it.lsn).filter(|it| *it < entries.end) {
+                first = first.min(lsn.max(entries.start));
+                if number.owner() == ledger.owner() && lsn >= entries.start && !journal.is_damaged() {
+                    own.insert(lsn);
+                }
+            }
+        }
+    }
+    entries.is_empty() || (!own.is_empty() && own.len() as u64 == entries.end.0 - first.0)
 }
 
 pub(super) fn doubt(why: impl std::fmt::Display) -> Error {

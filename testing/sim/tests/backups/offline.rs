@@ -211,6 +211,30 @@ fn a_lost_page_of_a_named_writers_numbers_costs_nothing_else() {
     });
 }
 
+#[test]
+fn servers_that_were_only_in_closed_ledgers_need_no_folders() {
+    World::run(0, async |world| {
+        let mut tuning = Tuning::default();
+        tuning.shape.log_servers = 5;
+        let rig = Rig::start(&world, tuning, 3).await;
+        let cluster = &rig.deployment.cluster;
+        for server in &cluster.log_servers[..2] {
+            rig.write(KEYS, 10).await.unwrap();
+            server.lose_for_good();
+            world.sleep(30 * SECOND).await;
+            cluster.declare_lost(server).await.unwrap();
+            world.sleep(30 * SECOND).await;
+        }
+        rig.write(KEYS, 10).await.unwrap();
+        rig.deployment.stop_for_good();
+        let whole = event_bytes(back_up(&rig, |_| {}).await);
+        for count in [None, Some(3)] {
+            let saved = back_up(&rig, |it| (it.folders, it.log_servers) = (it.folders[2..].into(), count));
+            assert_eq!(event_bytes(saved.await), whole);
+        }
+    });
+}
+
 /// The marks show nothing, since one folder is counted as missing.
 #[test]
 fn log_servers_that_the_keepers_name_are_missed_though_the_count_leaves_them_out() {
