@@ -25,7 +25,7 @@ Refusing them at Produce would break Kafka's clients for the sake of native ones
 
 ## The suite
 
-`testing/sim/tests/kafka/ways.rs` and `crates/cli/tests/commands/ways.rs` run each way to write and read against a stream, a topic and a compacted topic. Some pairs cannot meet:
+`testing/sim/tests/kafka/ways.rs` and `crates/cli/tests/commands/ways.rs` run each way to write and read against a stream, a topic and a compacted topic. `testing/sim/tests/restores/native_topics.rs` takes positions, named writers and passes through a restore. Some pairs cannot meet:
 
 | pair | why |
 | --- | --- |

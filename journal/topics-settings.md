@@ -32,7 +32,7 @@ Until an upgrade is finalised it takes the old steps, each with only its own lim
 
 Native readers cannot count offsets from a saved position. So DeleteRecords also stores the id of each partition's first record, and a reader passes over lower ones. Opening a reader on a topic now takes a call to the controller.
 A head that lay past the deleted records was the other option. It needs a place for each partition, and does nothing for a saved position.
-What was deleted under 0.4.0, or before finalising, stays readable natively until its room is freed or the call is repeated.
+For what was deleted before the upgrade was finalised, listeners find the ids soon afterwards.
 
 ## Formats
 

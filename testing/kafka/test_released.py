@@ -65,6 +65,15 @@ def test_quick_the_last_releases_topics_keep_their_offsets_before_and_after_fina
             check_and_add(cluster, told[name], f"turn-{turn}")
 
 
+def test_quick_native_readers_get_all_that_the_last_releases_stage_stored_in_a_topic(
+    tmp_path: Path, told: Any
+) -> None:
+    with opened(tmp_path, "--data-dir=cluster") as cluster:
+        staged = [it for it in cluster.run("read staged").split() if it.startswith("stage-")]
+        assert sorted(staged) == sorted(f"stage-{it}" for it in range(20))
+        assert cluster.run("read staged --key stage-19 --latest").split() == ["stage-19"]
+
+
 def test_quick_the_last_releases_backup_keeps_its_offsets(tmp_path: Path, told: Any) -> None:
     with opened(tmp_path, "--from-backup=backup") as cluster:
         check_and_add(cluster, told["cluster"], "after")

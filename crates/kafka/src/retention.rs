@@ -15,6 +15,7 @@ use anabranch_records::{OffsetCounter, Partition, StoredBatch};
 use anabranch_wire::calls::control::OpenTopic;
 use kafka_protocol::ResponseError as Code;
 
+use crate::api::hide_earlier_deletions;
 use crate::broker::Broker;
 use crate::failure::{Failure, Outcome};
 use crate::losses::count_past_damage;
@@ -56,6 +57,9 @@ async fn expire(
     }
     let (stream, mut topic) =
         broker.client.open_topic(OpenTopic { name: name.clone(), lists_cuts: true }).await?;
+    if let Err(failure) = hide_earlier_deletions(broker, name, &topic).await {
+        tracing::warn!(topic = %name, ?failure, "native readers still get deleted records");
+    }
     match sizes.expired(&broker.env, &stream, &topic).await {
         Ok(cut) => topic.expired = cut.or(topic.expired),
         // The limit of age needs no sizes.

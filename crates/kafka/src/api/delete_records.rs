@@ -1,7 +1,9 @@
 //! DeleteRecords. It raises partitions' first offsets at once, for native readers too, and [retention](crate::retention) frees the room later.
 
+use std::collections::BTreeMap;
+
 use anabranch_client::{TopicChange, TopicDescription};
-use anabranch_model::{EventId, Level, Right};
+use anabranch_model::{EventId, Level, Right, StreamName};
 use futures::future::join_all;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
@@ -86,4 +88,25 @@ async fn first_after(
         _ => return Err(Failure::new(Code::OffsetOutOfRange, "the partition has no such offset")),
     };
     Ok((first, broker.env.timeout(CALL_DEADLINE, followed.id_at(first)).await.ok_or_else(behind)??))
+}
+
+/// Release 0.4.0 raised only the offsets, and so does this one until the upgrade is finalised.
+pub async fn hide_earlier_deletions(
+    broker: &Broker,
+    name: &StreamName,
+    known: &TopicDescription,
+) -> Outcome<()> {
+    let lacks_id = |it: &TopicDescription, partition: u32| {
+        let index = partition as usize;
+        it.first_offsets[index] > it.head_offsets[index] && !it.first_ids.contains_key(&partition)
+    };
+    if !broker.env.level().is_at_least(Level(4)) || !(0..known.partitions()).any(|it| lacks_id(known, it)) {
+        return Ok(());
+    }
+    let (topic, mut firsts) = (broker.topics.latest(&broker.client, name.as_str()).await?, BTreeMap::new());
+    for partition in (0..topic.description.partitions()).filter(|it| lacks_id(&topic.description, *it)) {
+        let asked = DeleteRecordsPartition::default().with_partition_index(partition as i32).with_offset(0);
+        firsts.insert(partition, first_after(broker, &topic, &asked).await?);
+    }
+    Ok(topic.stream.change_topic(TopicChange::DeleteRecordsBefore(firsts)).await?)
 }

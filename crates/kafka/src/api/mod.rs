@@ -33,6 +33,7 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::{Decodable, Encodable};
 use parking_lot::Mutex;
 
+pub use self::delete_records::hide_earlier_deletions;
 use crate::access::Caller;
 use crate::broker::Broker;
 use crate::late::{self, HasEffect};

@@ -120,7 +120,8 @@ fn deleted_records_hold_up_no_limit_of_bytes() {
         assert_eq!(site.versions_of("").await, 1);
         site.delete_records(1, 3).await;
         world.sleep(60 * SECOND).await;
-        assert!((20..60).contains(&site.versions_of("busy").await));
+        let bytes = site.topic.describe().await.unwrap().summary.bytes;
+        assert!((20_000..60_000).contains(&bytes), "{bytes} bytes are left");
     });
 }
 
@@ -253,6 +254,19 @@ fn native_readers_get_no_deleted_record_though_it_is_still_stored() {
         }
         site.produce(0, &[numbered(0, 7..8)]).await;
         assert_eq!(read(&site.topic, Default::default()).await.len(), 2);
+    });
+}
+
+#[test]
+fn records_that_the_last_release_deleted_are_hidden_from_native_readers_too() {
+    run(2, async |world, site| {
+        site.produce(1, &[numbered(1, 0..1)]).await;
+        site.produce(0, &[numbered(0, 0..2), numbered(0, 2..4)]).await;
+        site.topic.change_topic(TopicChange::DeleteRecords([(0, 3)].into())).await.unwrap();
+        world.sleep(10 * SECOND).await;
+        let mut found = values(&read(&site.topic, Default::default()).await);
+        found.sort();
+        assert_eq!(found, ["0/3", "1/0"]);
     });
 }
 

@@ -5,6 +5,7 @@ mod expired_times;
 mod generation_model;
 mod generations;
 mod locks;
+mod native_topics;
 mod one_instant;
 mod rewinds;
 mod topics;

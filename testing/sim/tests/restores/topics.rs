@@ -10,11 +10,11 @@ use super::*;
 
 const TOPIC: &str = "orders";
 
-fn with_listeners() -> Tuning {
+pub fn with_listeners() -> Tuning {
     Tuning { kafka_memory_bytes: Some(4 << 20), ..tuning(1) }
 }
 
-async fn promoted(old: &Deployment, backup: &Backup) -> Arc<Deployment> {
+pub async fn promoted(old: &Deployment, backup: &Backup) -> Arc<Deployment> {
     let site = replace_with(old, backup.heir(), with_listeners()).await;
     site.finish("the promotion", promotion(&site).run()).await;
     site
@@ -34,7 +34,7 @@ async fn produce(site: &Deployment, value: &'static str) -> i64 {
 }
 
 /// As a consumer does, it goes on from the end of each batch until it has reached the partition's.
-async fn read_from(site: &Deployment, mut next: i64) -> Vec<(i64, Bytes)> {
+pub async fn read_from(site: &Deployment, mut next: i64) -> Vec<(i64, Bytes)> {
     let (mut connection, mut records) = (connect(site).await, Vec::new());
     let end = connection.offset_at(TOPIC, 0, -1).await.unwrap().unwrap();
     while next < end {
