@@ -104,7 +104,7 @@ def test_quick_producers_go_on_when_their_topic_is_made_again(pipeline: Cluster)
     idempotent = Producer({"bootstrap.servers": pipeline.brokers, "enable.idempotence": True})
     till = transactional(pipeline, "till")
     for number in [0, 2, 4]:
-        pipeline.run("stream delete out")
+        pipeline.run("stream delete out --force")
         pipeline.run(f"stream create out --partitions {PARTITIONS}")
         idempotent.produce("out", str(number), partition=0)
         assert idempotent.flush(60) == 0
