@@ -85,10 +85,10 @@ impl Followed {
         for from in [offset, offset - 1] {
             let mut is_kept = false;
             let look = |batch: &Batch| {
-                is_kept = !batch.is_empty() && batch.first_offset() < gap_end;
+                is_kept = batch.first_offset() < gap_end;
                 false
             };
-            self.read(from, look).await?;
+            self.read_stored(from, look).await?;
             if is_kept {
                 return Ok(false);
             }

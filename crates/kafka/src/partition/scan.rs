@@ -60,7 +60,8 @@ impl Followed {
         Ok(())
     }
 
-    async fn read_stored(&self, offset: i64, mut take: impl FnMut(&Batch) -> bool) -> Result<()> {
+    /// The same, with the empty batches that passes have left, and no other.
+    pub(super) async fn read_stored(&self, offset: i64, mut take: impl FnMut(&Batch) -> bool) -> Result<()> {
         let (mut scan, end) = {
             let State { log, scans, .. } = &mut *self.state.lock();
             let kept = scans.extract_if(.., |it| it.scan.reached().offset == offset).next();

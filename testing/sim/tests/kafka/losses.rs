@@ -83,6 +83,34 @@ fn native_records_behind_a_loss_keep_the_offsets_that_a_listener_has_given() {
 }
 
 #[test]
+#[should_panic(expected = "they have other records' offsets")] // Known bug 2947
+fn native_records_between_two_losses_keep_their_offsets() {
+    World::run(1, |world| async move {
+        let site = start(&world).await;
+        let lots = site.write_lots(4).await;
+        site.agreed(0).await;
+        world.sleep(2 * SECOND).await;
+        site.lose(&[&lots[0][..], &lots[2]].concat()).await;
+        site.accept(TOPIC).await;
+        assert!(site.agreed(0).await == in_place((5..10).chain(15..20)), "they have other records' offsets");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the write waits for the storage")] // Known bug 2715
+fn a_new_leader_takes_a_batch_without_long_term_storage() {
+    World::run(1, |world| async move {
+        let site = start(&world).await;
+        site.objects_of(site.produce(0, &[numbered(7, 0..1)])).await;
+        let outage = anabranch_storage::file_store::Conditions { outage: true, ..Default::default() };
+        site.rig.deployment.set_storage(outage).await;
+        let mut leader = site.connect(&site.add_twin("twin", &site.leader(0).await).1).await;
+        let answer = leader.produce(TOPIC, 0, numbered(8, 0..1)).await;
+        assert!(matches!(answer, Ok(Ok(1))), "the write waits for the storage");
+    });
+}
+
+#[test]
 fn native_records_behind_a_loss_are_counted_back_from_a_producers_batch() {
     World::run(1, |world| async move {
         let site = start(&world).await;

@@ -139,6 +139,28 @@ fn a_backup_of_only_the_events_keeps_topics_with_their_names_and_offsets() {
     });
 }
 
+/// A pass of release 0.4.0 leaves such a batch in place of a last tombstone.
+#[test]
+fn kafka_streams_loads_a_restored_changelog_that_ends_with_an_empty_batch() {
+    World::run(1, async |world| {
+        let old = Deployment::start(&world, with_listeners()).await;
+        let client = old.client().await;
+        let topic = client.create_topic(TOPIC, 1, None, Default::default()).await.unwrap();
+        produce(&old, "kept").await;
+        let partition = anabranch_records::Partition::new(0, 1).unwrap();
+        let empty = anabranch_records::StoredBatch::unlinked(partition, Batch::gap(1));
+        topic.writer().write_as_stored(empty.to_event().unwrap()).await.unwrap().await.unwrap();
+        let site = promoted(&old, &back_up(&old, &client).await).await;
+        let mut loader = connect(&site).await;
+        loader.client_id = Some("count-1-StateUpdater-1-restore-consumer".into());
+        let (mut next, end) = (0, loader.offset_at(TOPIC, 0, -1).await.unwrap().unwrap());
+        while next < end {
+            let fetched = loader.fetch(&fetch_request(TOPIC, 0, next, 1)).await.unwrap().unwrap();
+            next = fetched.next_offset().unwrap();
+        }
+    });
+}
+
 /// A native writer's record does not say where it belongs, so every count must know of the gap.
 #[test]
 fn offsets_after_a_restore_stay_when_the_records_before_them_expire() {
