@@ -31,7 +31,8 @@ Each call declares its subjects in one table, and cannot be served without a lin
 
 - librdkafka's administrator fails if the controller is silent for 2 s, where it used to wait for 10.
 - It also fails once if it sets an offset that a consumer outside the group has committed on a newer connection.
-- A connection that is idle costs a keepalive probe each second, and is broken by 3 s of lost packets. An idle listener wakes four times a second.
+- An idle connection costs a keepalive probe each second, and is broken by 3 s of lost packets, until it shows that it is a producer's or a consumer's. At first all were probed. An independent test found that a member which was waiting to join then missed the reset too, and waited five minutes. The simulator has no keepalive, so only real processes test this.
+- An idle listener wakes four times a second.
 
 ## What is left
 

@@ -14,6 +14,7 @@
 | **Ask the coordinators for those that have offsets or are committing** | One call to each listener that coordinates, and a confirmation of each of the 32 shards. |
 
 Only compacted topics and changelogs pay that, so monitors of lag elsewhere are not held up by a coordinator that is moving.
+At first any compacted topic also waited for transactions that only had offsets. An independent test found that two producers which send offsets early, and commit every 30 s, then kept its end from ever being given. Streams sends them just before it commits, so that wait is now only for its changelogs.
 One case is left: a transaction with no offsets, such as a punctuation's, whose EndTxn cannot reach its coordinator while the changelog can be read. It looks just like the assignor's.
 
 ## A shared producer
@@ -32,5 +33,6 @@ The two coordinators compare ages and not times, so no clock has to agree with a
 
 The first idea was to give -1 only when the partition has another writer. But the other may come after the reply. Making the first transaction commit first would have let one producer block another.
 So no reply has an offset. Kafka's clients have no common way to hear that: Java takes only -1 for unknown, and others add each record's place in the batch, which would turn -1 into 0. The listener tells them apart by the name in ApiVersions.
+The others first got minus the number of records. That failed franz-go's own test, which requires a partition's offsets to rise, so they get the lower bound moved far below zero.
 
 Streams logs a warning for each record without an offset, and MirrorMaker cannot translate a group's offsets without one. Both use it only to resume, where a low one repeats work. So they keep the lower bound, by their client ids.

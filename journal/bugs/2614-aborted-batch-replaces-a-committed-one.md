@@ -4,6 +4,7 @@ An independent test found it. librdkafka's link to a leader was silent. The prog
 
 **Cause.** At an abort librdkafka keeps its epoch, and reuses the sequence numbers of what it has given up.
 
-**Fix.** The coordinator counts an epoch's aborts in a new table, and tells leaders. One that hears of a new count takes that producer's batches only on a connection that comes later. Each abort in the older protocol costs one reconnection to each leader.
+**Fix.** The coordinator counts an epoch's aborts in a new table, and tells leaders. One that hears of a new count takes that producer's batches only on a connection that comes later, or that sends a refused batch again, which an abandoned one never does. Each abort in the older protocol costs one retry at each leader.
+The first fix closed the connection. An independent test found that librdkafka then doubled its pause with each abort, up to 10 s. `a_producer_keeps_its_connection_through_aborts` covers that.
 
 **Test.** `a_batch_that_was_given_up_at_an_abort_does_not_take_the_place_of_the_next`

@@ -4,6 +4,6 @@ An independent test found it. A commit took over twice `max.block.ms`. Streams g
 
 **Cause.** The end left out a transaction that was about to commit, and the group waited only for partitions that changed hands.
 
-**Fix.** The end of a compacted partition or a changelog waits for the transactions there that have offsets or are committing. See [kafka-pending-commits](../kafka-pending-commits.md).
+**Fix.** A changelog's end waits for the transactions there that have offsets, and any compacted partition's for those that are committing. See [kafka-pending-commits](../kafka-pending-commits.md).
 
 **Test.** `a_changelogs_end_waits_for_a_transaction_that_has_sent_its_offsets_and_for_no_earlier_one`

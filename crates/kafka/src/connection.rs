@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anabranch_platform::Socket;
+use anabranch_platform::{Socket, StopProbing};
 use bytes::Bytes;
 use futures::FutureExt;
 use kafka_protocol::messages::ApiKey;
@@ -30,11 +30,11 @@ use crate::tuning::*;
 pub async fn serve(
     broker: Arc<Broker>,
     term: u64,
-    socket: Socket,
+    socket: (Socket, StopProbing),
     place: Place,
     evicted: oneshot::Receiver<()>,
 ) {
-    let peer = socket.peer;
+    let peer = socket.0.peer;
     let ended = broker.term.within(term, converse(broker.clone(), socket, place, evicted).boxed()).await;
     let Err(Close(why)) = ended.unwrap_or_else(|| Err("its term has ended".into()));
     tracing::debug!(?peer, why, "a Kafka connection has ended");
@@ -42,7 +42,7 @@ pub async fn serve(
 
 async fn converse(
     broker: Arc<Broker>,
-    socket: Socket,
+    (socket, stop_probing): (Socket, StopProbing),
     mut place: Place,
     evicted: oneshot::Receiver<()>,
 ) -> Result<Infallible, Close> {
@@ -72,7 +72,21 @@ async fn converse(
         biased;
         () = session.caller.revoked() => Err("its token has ended".into()),
         ended = write_replies(&broker, writer, pending, &unanswered) => ended,
-        ended = take_requests(&session, reader, sender, &unanswered) => ended,
+        ended = take_requests(&session, reader, sender, &unanswered, stop_probing) => ended,
+        () = idle_after_departure(&broker, &unanswered) => Err("its host has left the routes".into()),
+    }
+}
+
+/// Its client would find out only with its next request, when the host may have been stopped. A reply is not dropped for that,
+/// since a producer would send its batch again.
+async fn idle_after_departure(broker: &Broker, unanswered: &watch::Sender<usize>) {
+    broker.term.next_departure().await;
+    let mut count = unanswered.subscribe();
+    loop {
+        count.wait_for(|count| *count == 0).await.ok();
+        if broker.env.timeout(IDLE_AFTER_DEPARTURE, count.changed()).await.is_none() {
+            return;
+        }
     }
 }
 
@@ -81,9 +95,10 @@ async fn take_requests(
     mut reader: impl AsyncBufRead + Unpin,
     sender: mpsc::Sender<Pending>,
     unanswered: &watch::Sender<usize>,
+    stop_probing: StopProbing,
 ) -> Result<Infallible, Close> {
     let (env, mut count, mut overtakes) = (&session.broker.env, unanswered.subscribe(), false);
-    let mut last_key = ApiKey::ApiVersions;
+    let (mut last_key, mut stop_probing) = (ApiKey::ApiVersions, Some(stop_probing));
     loop {
         // librdkafka can wait for ever for a group's coordinator that it has itself discarded. It looks again only when one
         // of its connections changes state.
@@ -97,6 +112,13 @@ async fn take_requests(
         session.broker.partitions.bulk().wait(frame.bytes.len()).await;
         let key = frame.header()?.key;
         last_key = key;
+        // It is no administrator's. A client may not hear that its connection has been broken, and wait minutes for a reply.
+        if matches!(
+            key,
+            ApiKey::Produce | ApiKey::Fetch | ApiKey::JoinGroup | ApiKey::SyncGroup | ApiKey::EndTxn
+        ) {
+            stop_probing.take().into_iter().for_each(|stop| stop());
+        }
         let is_pipelined = key == ApiKey::Produce;
         let awaits_rebalance = matches!(key, ApiKey::JoinGroup | ApiKey::SyncGroup);
         let timeout = if awaits_rebalance { REBALANCE_REQUEST_TIMEOUT } else { REQUEST_TIMEOUT };

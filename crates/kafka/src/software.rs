@@ -48,12 +48,12 @@ impl Software {
     /// | --- | --- |
     /// | Kafka Streams and Connect | the least that it can be. They note it as a point to resume from, and log an error for each record without one. It is exact in a changelog or a mirror, which has one writer |
     /// | any other of Java's | -1, which it takes for unknown in each of the batch's records |
-    /// | any other | minus the number of records, since it adds each record's place in the batch |
-    pub fn first_offset(&self, least: i64, records: i64) -> i64 {
+    /// | any other | a number far below zero, since it adds each record's place in the batch. It rises as the least does, which some programs check |
+    pub fn first_offset(&self, least: i64) -> i64 {
         match (self.resumes_from_offsets.get(), self.is_java.load(Relaxed)) {
             (Some(true), _) => least,
             (_, true) => -1,
-            (_, false) => -records,
+            (_, false) => i64::MIN + least,
         }
     }
 }

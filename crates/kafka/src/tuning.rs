@@ -38,7 +38,9 @@ pub const REBALANCE_REQUEST_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// A client is taken to wait at least so long for a reply. It is the timeout that the guide advises.
 pub const SHORTEST_CLIENT_TIMEOUT: Duration = Duration::from_secs(2);
-/// An idle connection that loses its packets is broken after two to three times this, with any request that is stuck in it.
+/// A host that has left the routes closes each connection once that has been idle for so long.
+pub const IDLE_AFTER_DEPARTURE: Duration = Duration::from_millis(100);
+/// An administrator's idle connection that loses its packets is broken after two to three times this, with any request that is stuck in it.
 pub const CLIENT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// While a change of topics is under way.
 pub const CONTROLLER_PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -195,6 +197,8 @@ pub const MAX_GRANTS: usize = 256;
 pub const MAX_COMMITTED_RUNS: usize = 16;
 /// A leader that has heard of more forgets them all, and each then has to connect again.
 pub const MAX_ABORTING_PRODUCERS: usize = 20_000;
+/// How many of a connection's batches may have been turned away for it to show that its client is still there.
+pub const MAX_BATCHES_TURNED_AWAY: usize = 256;
 /// A partition's end that waits for a transaction asks its coordinator again so often.
 pub const PENDING_CHECKED_EVERY: Duration = Duration::from_millis(500);
 /// A producer that takes an id over waits no longer than this for the last one's shadows to be closed.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -21,6 +22,11 @@ use crate::{Damper, Lull, Socket, threads};
 const LULLED_READ_BYTES: usize = 32 << 10;
 
 pub(crate) fn socket(stream: TcpStream) -> Socket {
+    socket_with_keepalive(stream).0
+}
+
+/// With a function that changes its keepalive, and does not keep it open.
+pub(crate) fn socket_with_keepalive(stream: TcpStream) -> (Socket, impl FnOnce(TcpKeepalive) + Send) {
     let shared = Shared {
         watch: Watch::by_this_thread(stream),
         lull: None,
@@ -36,7 +42,16 @@ pub(crate) fn socket(stream: TcpStream) -> Socket {
             shared.lock().lull = lull;
         }
     });
-    Socket { damper, ..Socket::new(Reader(shared.clone()), Writer(shared)) }
+    let weak = Arc::downgrade(&shared);
+    let set_keepalive = move |keepalive| {
+        let Some(shared) = weak.upgrade() else { return };
+        match &shared.lock().watch {
+            Watch::Runtime(stream) => drop(stream.socket().map(|it| it.set_tcp_keepalive(&keepalive))),
+            Watch::Lull(stream, _) => drop(SockRef::from(stream).set_tcp_keepalive(&keepalive)),
+            Watch::Closed => {}
+        }
+    };
+    (Socket { damper, ..Socket::new(Reader(shared.clone()), Writer(shared)) }, set_keepalive)
 }
 
 struct Reader(Arc<Mutex<Shared>>);

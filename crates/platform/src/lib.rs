@@ -60,7 +60,7 @@ pub use level::{ClusterLevel, not_finalised};
 pub use lull::{Damper, Lull, LullReader};
 pub use memo::{Memo, MemoKind};
 pub use metrics::{HealthReport, Metric, Metrics, Reading, Timing};
-pub use net::{DatagramRole, DatagramSocket, Listener, OutgoingDatagrams, Socket};
+pub use net::{DatagramRole, DatagramSocket, Listener, OutgoingDatagrams, Socket, StopProbing};
 pub use real_disk::RealDisk;
 pub use resolver::Resolver;
 pub use shard::{Priority, Shard};

@@ -53,6 +53,10 @@ impl MovableStream {
         self.stream.as_ref().map_or(Ok(()), |stream| SockRef::from(stream).shutdown(Shutdown::Write))
     }
 
+    pub fn socket(&self) -> Option<SockRef<'_>> {
+        self.stream.as_ref().map(SockRef::from)
+    }
+
     pub fn into_std(self) -> io::Result<std::net::TcpStream> {
         self.stream.ok_or(io::ErrorKind::NotConnected)?.into_std()
     }

@@ -44,6 +44,9 @@ impl Socket {
     }
 }
 
+/// Leaves a connection to be probed as seldom as any other.
+pub type StopProbing = Box<dyn FnOnce() + Send>;
+
 #[async_trait]
 pub trait Listener: Send {
     /// Where it listens, with the port filled in if 0 was asked for.
@@ -53,8 +56,8 @@ pub trait Listener: Send {
 
     /// For a protocol without heartbeats. On a real network the system probes the peer whenever the connection has been
     /// idle for `interval`, and breaks it when two probes in a row get no answer.
-    async fn accept_and_probe(&mut self, _interval: Duration) -> io::Result<Socket> {
-        self.accept().await
+    async fn accept_and_probe(&mut self, _interval: Duration) -> io::Result<(Socket, StopProbing)> {
+        Ok((self.accept().await?, Box::new(|| ())))
     }
 }
 

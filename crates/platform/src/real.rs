@@ -26,7 +26,8 @@ use crate::resolver::{self, Resolver};
 use crate::threads::{self, Threads};
 use crate::wakefulness::{NAPS, Wakefulness};
 use crate::{
-    DatagramRole, DatagramSocket, Env, Listener, Platform, Priority, Shard, Socket, accepted, movable_socket,
+    DatagramRole, DatagramSocket, Env, Listener, Platform, Priority, Shard, Socket, StopProbing, accepted,
+    movable_socket,
 };
 
 /// Room for every terminal of a failed host to arrive at once.
@@ -227,9 +228,12 @@ impl Listener for TcpListener {
         Ok(Socket { peer: Some(peer.ip()), ..accepted::socket(tuned(stream)?) })
     }
 
-    async fn accept_and_probe(&mut self, interval: Duration) -> io::Result<Socket> {
+    async fn accept_and_probe(&mut self, interval: Duration) -> io::Result<(Socket, StopProbing)> {
         let (stream, peer) = TcpListener::accept(self).await?;
-        Ok(Socket { peer: Some(peer.ip()), ..accepted::socket(probed(stream, interval)?) })
+        let (socket, set_keepalive) = accepted::socket_with_keepalive(probed(stream, interval)?);
+        let seldom =
+            TcpKeepalive::new().with_time(KEEPALIVE_AFTER).with_interval(KEEPALIVE_AFTER).with_retries(9);
+        Ok((Socket { peer: Some(peer.ip()), ..socket }, Box::new(|| set_keepalive(seldom))))
     }
 }
 

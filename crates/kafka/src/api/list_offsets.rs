@@ -19,7 +19,7 @@ use crate::configs::Configs;
 use crate::failure::{Failure, Outcome, error_fields};
 use crate::request::Close;
 use crate::topics::Topic;
-use crate::transactions::await_pending;
+use crate::transactions::{await_pending, is_changelog};
 use crate::tuning::{CALL_DEADLINE, SCAN_WINDOW_BYTES, SCANS_AT_ONCE};
 
 const LATEST: i64 = -1;
@@ -57,8 +57,8 @@ pub async fn list_offsets(
 /// The partition, if a program may be asking how far to load its state. No other end waits, since that takes every coordinator.
 fn table_end(topic: &Outcome<Arc<Topic>>, asked: &ListOffsetsPartition) -> Option<(StreamId, u32)> {
     let topic = topic.as_ref().ok().filter(|_| asked.timestamp == LATEST)?;
-    let is_table = Configs::of(&topic.description).has_policy("compact")
-        || topic.stream.name().as_str().ends_with("-changelog");
+    let is_table =
+        Configs::of(&topic.description).has_policy("compact") || is_changelog(topic.stream.name().as_str());
     Some((topic.stream.id(), topic.partition(asked.partition_index).ok()?.index())).filter(|_| is_table)
 }
 

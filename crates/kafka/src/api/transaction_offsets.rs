@@ -70,7 +70,8 @@ async fn store(call: &Call, request: &TxnOffsetCommitRequest, offsets: &NewOffse
     };
     groups::require_use(&shard, group, &call.caller)?;
     let sender = groups::inspect(&shard, group, |it| {
-        let member = member_of(it, request).ok()?;
+        // One that names no member may be the lost member itself.
+        let member = member_of(it, request).ok().filter(|_| !request.member_id.is_empty())?;
         Some(Sender { age: broker.env.now() - it.synced_at(&member)?, member })
     });
     let (enlisted, _) = remote::enlist(broker, &request.transactional_id, enlist, sender).await?;

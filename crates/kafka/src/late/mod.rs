@@ -7,11 +7,12 @@
 //! | the request has waited | what closes its connection |
 //! | --- | --- |
 //! | in a listener that was frozen or cut off | the end of the listener's `term` |
-//! | in a network that loses its packets | the system, whose keepalive probes get no answer |
+//! | in a network that loses an administrator's packets | the system, whose keepalive probes get no answer |
 //! | for the controller | the controller's silence, if it changes topics |
 //! | anywhere, while a coordinator served a newer connection | that coordinator's `subjects` |
 //! | in a listener, while another leader added to its partition | the partition's record of `overtaking`, if its batch has no producer id |
-//! | anywhere, while its transaction was aborted | the leader's record of `aborts` |
+//!
+//! A batch that may be from before its producer's `aborts` is only turned away, since those are no fault.
 //!
 //! Every call declares its [`Effect`], and is checked before each step that its handler takes. So no handler has a guard of
 //! its own, and a request that is overtaken halfway goes no further.
@@ -27,7 +28,7 @@ use std::task::{Context, Poll};
 
 use anabranch_records::COORDINATORS_STREAM;
 
-pub use self::aborts::Aborts;
+pub use self::aborts::{Aborts, Liveness};
 pub use self::effects::{Effect, HasEffect};
 pub use self::overtaking::Overtaking;
 pub use self::subjects::{Subject, Subjects};

@@ -1,4 +1,4 @@
-//! A *term* is a stretch of time in which a listener has run without a pause, and its host has been part of the cluster.
+//! A *term* is a stretch of time in which a listener has run without a pause, and its host has not been cut off.
 //!
 //! No connection outlasts its term. That drops the requests which waited while their clients went on elsewhere, and makes
 //! the other clients ask which broker to use now.
@@ -6,8 +6,10 @@
 //! | a term ends when | the next begins |
 //! | --- | --- |
 //! | the listener has been paused for as long as a client waits | once the connections that came meanwhile have been dropped |
-//! | its host leaves the routes, because it is drained or sick | at once, since it can still tell clients where to go |
 //! | its host is cut off, and reaches no container | when that is over. All that it could tell a client is out of date |
+//!
+//! A host that leaves the routes, because it is drained or sick, can still tell clients where to go. So its *departure* closes
+//! each connection only once that is idle.
 //!
 //! A listener that is only busy has not paused, since its clock ticks ahead of its other work. Nor does a term depend on the
 //! controller.
@@ -22,7 +24,7 @@ use anabranch_wire::routes::Routes;
 use futures::FutureExt;
 use futures::future::select_ok;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::broker::Broker;
 use crate::tuning::*;
@@ -30,6 +32,7 @@ use crate::tuning::*;
 pub struct Term {
     env: Env,
     number: watch::Sender<u64>,
+    departed: Notify,
     state: Mutex<State>,
 }
 
@@ -46,7 +49,7 @@ impl Term {
     pub fn new(env: &Env) -> Self {
         let now = env.now();
         let state = State { seen_at: now, last_stall: (now, now), begins_at: now, is_cut_off: false };
-        Self { env: env.clone(), number: watch::Sender::new(0), state: state.into() }
+        Self { env: env.clone(), number: watch::Sender::new(0), departed: Notify::new(), state: state.into() }
     }
 
     /// The number of the term that a new connection belongs to, if there is one.
@@ -73,6 +76,10 @@ impl Term {
     pub fn earliest_arrival(&self) -> Instant {
         let (now, (began, ended)) = (self.note_running(), self.state.lock().last_stall);
         if now < ended + TERM_TICK { began } else { now }
+    }
+
+    pub async fn next_departure(&self) {
+        self.departed.notified().await;
     }
 
     pub async fn tick(&self) {
@@ -125,7 +132,7 @@ pub async fn watch_host(broker: Arc<Broker>) {
             env.timeout(REFRESH_PATIENCE, broker.brokers.current()).await;
         }
         if was_listed && !is_listed(&routes) {
-            term.end("the host has left the routes");
+            term.departed.notify_waiters();
         }
         term.set_cut_off(news.is_cut_off && !reaches_a_container(&broker, &routes).await);
         env.sleep(SHORTEST_REFRESH_INTERVAL).await;

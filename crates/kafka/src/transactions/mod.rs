@@ -26,7 +26,7 @@ pub mod writer;
 pub use self::coordinator::{Claim, Enlist, Held, Wanted};
 pub use self::expiry::attend;
 pub use self::history::History;
-pub use self::pending::await_pending;
+pub use self::pending::{await_pending, is_changelog};
 pub use self::rows::{LastCommit, ProducerEpoch, Stage, StoredId};
 pub use self::ties::{Sender, Tie};
 

@@ -3,8 +3,9 @@
 //! A program that has given up waiting for its commit loads its state again, up to its changelog's end, and then asks where
 //! its input goes on. If the commit came in between, the state would lack that transaction's input for good.
 //!
-//! A transaction is *pending* once it has offsets or has been told to commit. No earlier one is waited for, since Kafka
-//! Streams asks for every changelog's end in a rebalance, on a thread that has a transaction open.
+//! A transaction is *pending* once it has been told to commit. In a changelog of Kafka Streams it is so once it has offsets,
+//! since its EndTxn may be on its way. Other programs may send offsets long before they commit. No earlier one is waited for,
+//! since Streams asks for every changelog's end in a rebalance, on a thread that has a transaction open.
 
 use std::collections::BTreeSet;
 
@@ -24,6 +25,10 @@ pub struct FindPending {
     /// The numbers of the shards that the listener is taken to coordinate.
     pub shards: Vec<u32>,
     pub partitions: BTreeSet<PartitionId>,
+}
+
+pub fn is_changelog(topic: &str) -> bool {
+    topic.ends_with("-changelog")
 }
 
 /// Returns once each transaction that was pending in these partitions can be read, or can no longer commit.
@@ -61,8 +66,12 @@ async fn find(broker: &Broker, partitions: &BTreeSet<PartitionId>) -> Outcome<BT
 
 pub(super) async fn own_pending(broker: &Broker, request: &FindPending) -> Outcome<Vec<TxnId>> {
     let is_pending = |txn: &&StoredTxn| {
-        (txn.stage == Stage::Committing || txn.stage == Stage::Open && !txn.shards.is_empty())
-            && txn.partitions().any(|(partition, _)| request.partitions.contains(&partition))
+        let has_offsets = txn.stage == Stage::Open && !txn.shards.is_empty();
+        let is_in_the_way = |(partition, _): (PartitionId, _)| {
+            request.partitions.contains(&partition)
+                && (txn.stage == Stage::Committing || is_changelog(&txn.topics[&partition.0].0))
+        };
+        (txn.stage == Stage::Committing || has_offsets) && txn.partitions().any(is_in_the_way)
     };
     let in_shard = async |number: &u32| {
         let shard = broker.coordinators.shard_numbered(*number).await?;

@@ -31,6 +31,7 @@ use super::rows::{PartitionId, ProducerEpoch};
 use crate::access::Caller;
 use crate::broker::Broker;
 use crate::failure::{Failure, Outcome};
+use crate::late::Liveness;
 use crate::partition::records_between;
 use crate::software::Software;
 use crate::topics::Topic;
@@ -58,12 +59,13 @@ struct Grant {
 pub struct Grants {
     connection: u64,
     pub software: Software,
+    liveness: Mutex<Liveness>,
     kept: Mutex<(ProducerEpoch, BTreeMap<PartitionId, Grant>)>,
 }
 
 impl Grants {
     pub fn new(connection: u64, software: Software) -> Self {
-        Self { connection, software, kept: Mutex::default() }
+        Self { connection, software, liveness: Mutex::default(), kept: Mutex::default() }
     }
 }
 
@@ -166,11 +168,8 @@ impl Writes {
             Vec::from_iter(batches.iter().map(find))
         };
         let missing = Vec::from_iter(batches.iter().zip(&known).filter(|it| it.1.is_none()).map(|it| *it.0));
-        let granted = if missing.is_empty() {
-            Ok(Vec::new())
-        } else {
-            self.enlist(broker, grants.connection, &missing).await
-        };
+        let granted =
+            if missing.is_empty() { Ok(Vec::new()) } else { self.enlist(broker, grants, &missing).await };
         if let Ok(granted @ [_, ..]) = granted.as_deref() {
             let (producer, kept) = &mut *grants.kept.lock();
             if std::mem::replace(producer, self.claim.producer) != *producer || kept.len() >= MAX_GRANTS {
@@ -187,7 +186,7 @@ impl Writes {
         batches.into_iter().zip(known).map(send).collect()
     }
 
-    async fn enlist(&self, broker: &Broker, connection: u64, batches: &[&TxnBatch]) -> Outcome<Vec<Grant>> {
+    async fn enlist(&self, broker: &Broker, grants: &Grants, batches: &[&TxnBatch]) -> Outcome<Vec<Grant>> {
         let partitions = batches.iter().map(|it| Wanted::of(&it.topic, it.partition)).collect();
         let request = Enlist { claim: self.claim.clone(), may_add: self.may_add, partitions, shard: None };
         let followed =
@@ -201,8 +200,14 @@ impl Writes {
         let enlisted = remote::enlist(broker, &self.id, request, None).map(|it| it.map_err(for_producer));
         let ((enlisted, aborts), ends) = futures::try_join!(enlisted, ends)?;
         let (ProducerEpoch { id, epoch }, next) = (self.claim.producer, broker.connections.load(Relaxed));
-        if connection < broker.aborts.oldest_connection((id, epoch), aborts, next) {
-            return Err(Failure::old_connection());
+        let names = || batches.iter().filter_map(|it| Some((it.key(), it.batch.producer()?.first))).collect();
+        if grants.connection < broker.aborts.oldest_connection((id, epoch), aborts, next)
+            && !grants.liveness.lock().admit((id, epoch), aborts, names())
+        {
+            return Err(Failure::new(
+                Code::NotEnoughReplicas,
+                "the batch may be from before an abort; send it again",
+            ));
         }
         let grant = |((segment, first_sequence), least_offset)| Grant {
             txn: enlisted.txn,
@@ -223,7 +228,7 @@ impl Writes {
             batch.at_offset(grant.least_offset + i64::from(before)),
             before..before + batch.offsets() as u32,
         );
-        let told_offset = grants.software.first_offset(batch.first_offset(), records.len() as i64);
+        let told_offset = grants.software.first_offset(batch.first_offset());
         let link = Link::after(&records, broker.env.level().is_at_least(Level(4)));
         let previous =
             grant.links.into_iter().find(|it| it.records() == before).unwrap_or(Link(before.into()));

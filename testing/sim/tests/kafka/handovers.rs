@@ -258,19 +258,22 @@ fn a_commit_that_lay_in_a_frozen_coordinators_socket_undoes_no_later_one() {
 #[test]
 fn a_changelogs_end_waits_for_a_transaction_that_has_sent_its_offsets_and_for_no_earlier_one() {
     in_both_protocols(async |site, protocol| {
+        const STORE: &str = "app-store-changelog";
+        site.rig.client.create_topic(STORE, 1, None, Default::default()).await.unwrap();
         site.topic.set_compaction(Some(Default::default())).await.unwrap();
         let (mut member, mut producer) = first_owner(site, protocol, None).await;
-        let listener = &site.cluster.seeds[0];
-        for (commits, end) in [(true, 2), (false, 2)] {
-            producer.send(TOPIC, CHANGELOG, &["2"]).await.unwrap();
-            assert_eq!(site.offset_at(listener, CHANGELOG, -1).await, if commits { 1 } else { 2 });
-            producer.send_offsets(&mut member, TOPIC, &[(INPUT, 2)]).await.unwrap();
-            assert_eq!(site.offset_at(listener, 2, -1).await, 0);
+        let mut loader = site.connect(&site.cluster.seeds[0]).await;
+        for (commits, before) in [(true, 0), (false, 1)] {
+            producer.send(STORE, 0, &["2"]).await.unwrap();
+            assert_eq!(loader.offset_at(STORE, 0, -1).await.unwrap(), Ok(before));
+            handle(&mut member, &mut producer, 2).await;
+            // Another program may keep such a transaction open for long.
+            assert_eq!(loader.offset_at(TOPIC, CHANGELOG, -1).await.unwrap(), Ok(before + 1));
             let end_slowly = async {
                 site.rig.world.sleep(3 * SECOND).await;
                 producer.end(commits).await.unwrap();
             };
-            assert_eq!(tokio::join!(site.offset_at(listener, CHANGELOG, -1), end_slowly).0, end);
+            assert_eq!(tokio::join!(loader.offset_at(STORE, 0, -1), end_slowly).0.unwrap(), Ok(1));
         }
     });
 }
@@ -369,6 +372,25 @@ fn offsets_that_name_no_member_are_lost_with_the_member_that_has_their_partition
         handle(&mut Member::new(&site.cluster, "app"), &mut producer, 1).await;
 
         assert_eq!(Member::new(&site.cluster, "app").rebalance(1).await, Ok(vec![0]));
+        assert_eq!(producer.commit().await, Err(ProducerFenced));
+    });
+}
+
+#[test]
+fn offsets_that_name_no_member_do_not_save_a_lost_members_transaction() {
+    World::run(1, async |world| {
+        let site = &Site::start(&world, 4).await;
+        let (_lost, mut producer) = first_owner(site, Protocol::Old, None).await;
+        producer.send(TOPIC, CHANGELOG, &["100"]).await.unwrap();
+        let (mut successor, mut nameless) =
+            (Member::new(&site.cluster, "app"), Member::new(&site.cluster, "other"));
+        let mut owner = Member::new(&site.cluster, "other");
+        owner.session_timeout_ms = 600_000;
+        owner.join().await.unwrap();
+        let request = owner.sync_request(0).with_assignments(vec![assignment(&owner, INPUT)]);
+        assert_eq!(owner.ask(&request, 5, |it| it.error_code).await.error_code, 0);
+        successor.rebalance(1).await.unwrap();
+        producer.send_offsets(&mut nameless, TOPIC, &[(INPUT, 100)]).await.unwrap();
         assert_eq!(producer.commit().await, Err(ProducerFenced));
     });
 }

@@ -198,6 +198,27 @@ fn a_batch_that_was_given_up_at_an_abort_does_not_take_the_place_of_the_next() {
     });
 }
 
+/// librdkafka waits twice as long before each reconnection.
+#[test]
+fn a_producer_keeps_its_connection_through_aborts() {
+    World::run(1, async |world| {
+        let site = Site::start(&world, 1).await;
+        let (mut producer, mut leader) =
+            (started(&site, "till", Protocol::Old).await, site.connect_to_leader(0).await);
+        for commits in [false, false, true] {
+            producer.add(TOPIC, 0).await.unwrap();
+            let batch = producer.batch(TOPIC, 0, &["debit"]);
+            let request = producer.produce_request(TOPIC, 0, batch);
+            let mut send = async || {
+                leader.call(&request, 11).await.unwrap().responses[0].partition_responses[0].error_code
+            };
+            assert!(send().await == 0 || send().await == 0);
+            producer.end(commits).await.unwrap();
+        }
+        assert_eq!(values(&site, 0).await, ["debit"]);
+    });
+}
+
 /// librdkafka looks for the group's coordinator again when any of its connections ends.
 #[test]
 fn a_producer_that_announces_offsets_and_then_falls_silent_loses_its_connection() {

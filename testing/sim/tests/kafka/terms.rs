@@ -143,6 +143,20 @@ fn a_drained_host_sends_its_consumers_on_and_still_tells_new_clients_of_the_brok
     });
 }
 
+/// A producer that is not idempotent would store its batch again.
+#[test]
+fn a_drain_drops_no_reply() {
+    World::run(1, async |world| {
+        let site = Site::start(&world, 1).await;
+        let leader = site.leader(0).await;
+        let mut connection = site.connection_to(&leader).await;
+        let waiting = fetch_request(TOPIC, 0, 0, 1000).with_max_wait_ms(20_000);
+        let drain = site.rig.client.drain_node(NodeRole::Host, leader.host(), |_| ());
+        let (fetched, drained) = tokio::join!(connection.fetch(&waiting), drain);
+        assert!(fetched.is_ok() && drained.is_ok());
+    });
+}
+
 #[test]
 fn a_broker_that_has_just_gone_is_listed_in_every_reply() {
     World::run(1, async |world| {

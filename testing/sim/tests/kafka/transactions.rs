@@ -339,7 +339,7 @@ fn a_producer_is_told_no_offset_that_another_transaction_could_take() {
     in_both_protocols(async |site, protocol| {
         let mut producer = started(site, "till", protocol).await;
         producer.add(TOPIC, 0).await.unwrap();
-        for (software, expected) in [("librdkafka", -3), ("apache-kafka-java", -1)] {
+        for (software, expected) in [("librdkafka", i64::MIN), ("apache-kafka-java", -1)] {
             let mut connection = site.connect_to_leader(0).await;
             let versions = ApiVersionsRequest::default().with_client_software_name(software.into());
             connection.call(&versions, 3).await.unwrap();
