@@ -129,7 +129,7 @@ impl Coordinators {
             None => self.was_log_missing.load(Relaxed),
         };
         if !is_missing {
-            let (log, brokers) = self.view(false).await?;
+            let (log, brokers) = self.view(true).await?;
             Partition::all(SHARDS)
                 .for_each(|it| all.entry(brokers.leader(&log.map, it)).or_default().push(it));
         }

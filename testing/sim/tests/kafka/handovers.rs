@@ -263,6 +263,8 @@ fn a_changelogs_end_waits_for_a_transaction_that_has_sent_its_offsets_and_for_no
         site.topic.set_compaction(Some(Default::default())).await.unwrap();
         let (mut member, mut producer) = first_owner(site, protocol, None).await;
         let mut loader = site.connect(&site.cluster.seeds[0]).await;
+        // A coordinator that has yet to load its shards has the client ask again.
+        while loader.offset_at(STORE, 0, -1).await.unwrap() == Err(NotLeaderOrFollower) {}
         for (commits, before) in [(true, 0), (false, 1)] {
             producer.send(STORE, 0, &["2"]).await.unwrap();
             assert_eq!(loader.offset_at(STORE, 0, -1).await.unwrap(), Ok(before));
