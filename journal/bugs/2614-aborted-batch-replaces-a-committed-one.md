@@ -8,3 +8,5 @@ An independent test found it. librdkafka's link to a leader was silent. The prog
 The first fix closed the connection. An independent test found that librdkafka then doubled its pause with each abort, up to 10 s. `a_producer_keeps_its_connection_through_aborts` covers that.
 
 **Test.** `a_batch_that_was_given_up_at_an_abort_does_not_take_the_place_of_the_next`
+
+**What is left.** kafkajs is exempt, as are other clients that look like it. An independent test found that its retry doubles the batches of any leader that has yet to answer, with no fault. So its late batch can still join the next transaction, as in Kafka.

@@ -35,9 +35,9 @@ impl Software {
         });
     }
 
-    /// Whether it can be told that another broker leads a partition. kafkajs drops the batch without an error if that
-    /// broker has already answered its share of the same call.
-    pub fn follows_leaders(&self) -> bool {
+    /// Whether it can be told to send a batch again. kafkajs then drops it if its new leader has already answered its share
+    /// of the same call, and doubles the shares of the leaders that have not answered yet.
+    pub fn retries_safely(&self) -> bool {
         !self.may_be_kafkajs.load(Relaxed)
     }
 

@@ -152,7 +152,7 @@ async fn require_leader(
 ) -> Outcome<(Arc<Topic>, Partition)> {
     let brokers = broker.brokers.recent().await?;
     if let Ok(partition) = topic.partition(index)
-        && (brokers.leader(&topic.description.map, partition) == brokers.own || !software.follows_leaders())
+        && (brokers.leader(&topic.description.map, partition) == brokers.own || !software.retries_safely())
     {
         return Ok((topic, partition));
     }
@@ -161,7 +161,7 @@ async fn require_leader(
     let (topic, brokers) = Box::pin(look_again).await;
     let (topic, brokers) = (topic?, brokers?);
     let partition = topic.partition(index)?;
-    match brokers.leader(&topic.description.map, partition) == brokers.own || !software.follows_leaders() {
+    match brokers.leader(&topic.description.map, partition) == brokers.own || !software.retries_safely() {
         true => Ok((topic, partition)),
         false => Err(Failure::try_again("another broker leads the partition")),
     }

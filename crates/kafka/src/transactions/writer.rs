@@ -202,6 +202,7 @@ impl Writes {
         let (ProducerEpoch { id, epoch }, next) = (self.claim.producer, broker.connections.load(Relaxed));
         let names = || batches.iter().filter_map(|it| Some((it.key(), it.batch.producer()?.first))).collect();
         if grants.connection < broker.aborts.oldest_connection((id, epoch), aborts, next)
+            && grants.software.retries_safely()
             && !grants.liveness.lock().admit((id, epoch), aborts, names())
         {
             return Err(Failure::new(
