@@ -26,7 +26,9 @@ A stored count would be exact, but needs a new kind of row. The cost of doing wi
 | `younger_from`, which decides whether a lower limit of age needs force | A clock that shows a time before the stream's last scale or creation is no longer believed. One that is behind by less than the stream's age still is |
 | anonymous writers' marks | A retry is refused as too old to check. Nothing is lost or repeated |
 | tokens and tickets | They stop working by each host's clock, as X24 says. A token is deleted only when tokens have no room left |
-| pruning backups | It goes by the clock of the machine that runs the command, and always keeps the newest backup. Not changed |
+| Kafka's idempotent producers | One is forgotten by its age only once it has been silent by the monotonic clock for longer than it can retry, and is not refused if it returns |
+| a standby's pruning | It now goes by the median too |
+| `backup prune --keep-for` | It has no cluster to ask, so it still goes by its own machine's clock. It always keeps the newest backup, and `--keep-last` needs no clock |
 
 ## What is left
 

@@ -285,3 +285,24 @@ fn a_backup_is_refused_if_the_cluster_has_other_events_of_the_same_length() {
         assert!(matches!(&outcome, Err(Error::Invalid(why)) if why.contains("old disks")), "{outcome:?}");
     });
 }
+
+#[test]
+fn a_standby_whose_clock_is_ahead_prunes_no_backup_early() {
+    World::run(0, async |world| {
+        let (site, client, _, target) = start(&world).await;
+        back_up(&client, &target).await.unwrap();
+        let (first, node) = (newest(&target).await.name, world.node("standby"));
+        node.jump_clock_forward(Duration::from_secs(365 * 24 * 3600));
+        let (env, hosts) = (node.env(), site.host_addresses());
+        let client = Client::connect_with(&env, &hosts, Default::default());
+        let own = Target::new(&env, Arc::new(FileStore::new(&env, &site.file_stores())), None);
+        let [interval, keep_for] = [1, 24 * 3600].map(Duration::from_secs);
+        let following = Following { interval, keep_for, assurances: Default::default() };
+        let progress = Progress::default();
+        assert!(
+            env.timeout(60 * interval, follow(client, &own, following, &progress, |_| {})).await.is_none()
+        );
+        assert!(newest(&target).await.name > first);
+        assert!(target.contents().await.unwrap().backups().any(|it| it == first));
+    });
+}
