@@ -222,3 +222,19 @@ fn a_token_that_expires_stops_its_writer_and_ends_its_open_connections() -> Resu
         Ok(())
     })
 }
+
+/// The leader may deny a revoked token before the host has heard of that. A token with fewer rights shows the same every time.
+#[test]
+fn a_call_that_is_denied_for_a_replaced_token_goes_again_with_the_new_one() -> Result<()> {
+    Rig::secure(async |rig| {
+        let (file, env) = following_a_file(rig, &rig.token("tills", WRITE).await?)?;
+        rig.stream("refunds").await?;
+        let client = connect(&env, &rig.hosts()).await?;
+        assert!(matches!(client.stream("refunds").await, Err(Error::Denied(_))));
+        fs::write(&file, rig.token("tills", &[(Right::Write, "refunds")]).await?.reveal())?;
+        // The file is read at most once in this time.
+        env.sleep(Duration::from_secs(1)).await;
+        client.stream("refunds").await?;
+        Ok(())
+    })
+}

@@ -288,7 +288,7 @@ impl Connection {
             self.is_cluster_checked.store(true, Relaxed);
             token.on_accepted()?;
             self.agree_on(hello.version);
-            self.read_replies(env, address, &mut inbox).await.map_err(|broken| match broken {
+            self.read_replies(env, address, &mut inbox, &token).await.map_err(|broken| match broken {
                 Broken::Protocol(error) => Broken::Io(std::io::Error::other(error)),
                 other => other,
             })
@@ -316,6 +316,7 @@ impl Connection {
         env: &Env,
         address: &Address,
         inbox: &mut Inbox,
+        token: &ShownToken<'_>,
     ) -> Result<Infallible, Broken> {
         loop {
             let on_bytes = |bytes| {
@@ -355,6 +356,10 @@ impl Connection {
                     return Err(Error::Malformed(format!("a {kind:?} frame from a server")).into());
                 }
             };
+            // The denial of a token that has been replaced is not final, so its calls go again by a new connection.
+            if let Err(Error::Denied(_)) = last {
+                token.require_unchanged()?;
+            }
             if let Some(call) = calls.waiting.remove(&id) {
                 call.waiter.finish(last);
             }
