@@ -355,9 +355,9 @@ impl Scene {
                 origin: None,
                 other_sources: Vec::new(),
                 rejoin_of: None,
-                commit_every: Default::default(),
+                commit_every: std::time::Duration::from_secs(1),
                 state_from: None,
-                is_sink: None,
+                is_sink: Some(false),
                 timeout: AN_HOUR,
             })
         };

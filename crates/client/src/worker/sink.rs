@@ -77,6 +77,10 @@ pub struct Sink {
     /// Even without events, the database is then looked at, and the group is told what it has.
     check_at: Instant,
     report: Option<Task>,
+    /// Where the group was at the last change of share.
+    groups_position: Position,
+    /// What the database has, if that is behind the group. No event is given out until the group has been taken back.
+    rewind_to: Option<Position>,
 }
 
 impl Sink {
@@ -116,6 +120,8 @@ impl Sink {
             needs_all_rows: true,
             start: None,
             max_batch_events,
+            groups_position: nowhere.clone(),
+            rewind_to: None,
             reader: Reader::new(source, nowhere, reading, None),
             expected: None,
             events: Vec::new(),
@@ -141,6 +147,7 @@ impl Sink {
                 }
                 followed => followed?,
             }
+            self.rewind_group().await?;
             let has_keys = !self.keys.is_empty();
             if has_keys && (self.expected.is_none() || !self.events.is_empty() || env.now() >= self.check_at)
             {
@@ -216,6 +223,7 @@ impl Sink {
         if self.expected.as_ref().is_none_or(|expected| position::differ(expected, &own)) {
             events.clear();
             self.reader.seek(&own);
+            self.rewind_to = position::is_behind(&own, &self.groups_position).then(|| own.clone());
         }
         drop_skipped(&mut events, &self.skipped);
         self.member.activity().on_batch(&events);
@@ -280,7 +288,21 @@ impl Sink {
         }
         (self.version, self.keys, self.expected) =
             (Some(share.version), position::keys(&share.position), None);
-        self.skipped = share.skipped;
+        (self.skipped, self.groups_position, self.rewind_to) = (share.skipped, share.position, None);
+        Ok(())
+    }
+
+    /// A process that one of the next events ends would never get to its first report, so its lag would stay 0.
+    async fn rewind_group(&mut self) -> Result<()> {
+        let Some(stored) = self.rewind_to.clone() else { return Ok(()) };
+        self.report = None;
+        match Box::pin(report(self.source.hosts().clone(), self.member.membership.clone(), stored.clone()))
+            .await
+        {
+            Err(error) if !error.is_refusal() => return Err(error),
+            // The next share or read shows any refusal that matters.
+            _ => (self.groups_position, self.rewind_to) = (stored, None),
+        }
         Ok(())
     }
 

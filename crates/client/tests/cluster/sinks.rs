@@ -306,15 +306,34 @@ fn a_sink_does_not_move_a_group_that_has_state() {
         write(&input, 0..50).await;
         let mut worker = input.worker("ledger", Default::default()).await.unwrap();
         let batch = worker.next_batch().await.unwrap();
-        let mut early = input.sink("ledger", options()).await.unwrap();
+        let early = input.sink("ledger", options()).await.map(drop);
+        assert!(early.unwrap_err().to_string().contains("is a stage's"));
         for event in batch {
             worker.state().put(event.key(), "1").unwrap();
         }
         worker.finish_batch();
         worker.leave().await.unwrap();
         cluster.world.sleep(SECOND).await;
-        for refused in [early.ready().await.map(drop), input.sink("ledger", options()).await.map(drop)] {
-            assert!(refused.unwrap_err().to_string().contains("has a stage's state"));
-        }
+        let refused = input.sink("ledger", options()).await.map(drop);
+        assert!(refused.unwrap_err().to_string().contains("has a stage's state"));
+    });
+}
+
+#[test]
+fn a_sink_whose_rows_were_emptied_takes_its_group_back_before_it_gives_an_event() {
+    run(1, async |cluster| {
+        let (input, env) = (cluster.stream("in", 1).await, cluster.world.node("ann").env());
+        write(&input, 0..50).await;
+        let (client, database) = (cluster.client("ann").await, Arc::default());
+        let first = work(env.clone(), client.clone(), database, Start::Unspecified);
+        assert!(env.timeout(20 * SECOND, first).await.is_none());
+        cluster.until(async || client.group("ledger").await.unwrap().members.is_empty()).await;
+        assert_eq!(client.group("ledger").await.unwrap().lag_bytes, 0);
+
+        let mut sink = input.sink("ledger", options()).await.unwrap();
+        sink.ready().await.unwrap();
+        assert!(sink.advance(&[""; SLOTS]).unwrap().events.is_empty());
+        sink.ready().await.unwrap();
+        assert!(client.group("ledger").await.unwrap().lag_bytes > 0);
     });
 }

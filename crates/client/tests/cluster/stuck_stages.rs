@@ -231,6 +231,17 @@ fn a_compacted_event_can_be_skipped() {
 }
 
 #[test]
+fn a_reset_takes_back_a_skip_that_is_still_waiting() {
+    run(1, async |cluster| {
+        let ((input, _), operator) = (streams(&cluster).await, cluster.client("operator").await);
+        input.worker("copy", named("ann")).await.unwrap().leave().await.unwrap();
+        operator.skip_event("copy", id_of(&input, 30).await).await.unwrap();
+        assert_eq!(operator.group("copy").await.unwrap().skipped.len(), 1);
+        assert_eq!(operator.reset_group("copy", Default::default()).await.unwrap().skipped, []);
+    });
+}
+
+#[test]
 fn a_hung_sink_loses_its_keys_and_the_next_passes_over_a_skipped_event() {
     run(1, async |cluster| {
         let ((input, _), operator) = (streams(&cluster).await, cluster.client("operator").await);
@@ -286,8 +297,7 @@ fn a_skip_says_that_a_sink_may_have_stored_its_event() {
         let stored = sink.advance(&rows).unwrap().events[0].id();
         sink.leave().await.unwrap();
         assert!(operator.skip_event("ledger", stored).await.unwrap().may_be_stored);
-        // The database keeps the event, whoever uses the group next.
-        input.worker("ledger", named("ann")).await.unwrap().leave().await.unwrap();
+        assert!(matches!(input.worker("ledger", named("ann")).await, Err(Error::Invalid(_))));
         assert!(operator.skip_event("ledger", stored).await.unwrap().may_be_stored);
     });
 }

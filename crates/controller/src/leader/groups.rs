@@ -202,10 +202,17 @@ impl Leader {
     }
 
     pub(super) fn reset_group(&mut self, Inbound { request, responder, .. }: Inbound<ResetGroup>) {
-        let admit = |leader: &mut Self| leader.state().admit_reset(&request, &leader.bounds()).map(Some);
+        let admit_reset = |leader: &Self| {
+            let mut reset = leader.state().admit_reset(&request, &leader.bounds());
+            if let Ok(Record::ResetGroup { clears_skips, .. }) = &mut reset {
+                *clears_skips &= leader.context.env.level().is_at_least(anabranch_model::Level(4));
+            }
+            reset
+        };
+        let admit = |leader: &mut Self| admit_reset(leader).map(Some);
         let (id, subject) = (request.request_id, Subject::Group(request.group.clone(), None));
         let not_applied = match request.is_dry_run {
-            true => self.state().admit_reset(&request, &self.bounds()).and_then(|reset| {
+            true => admit_reset(self).and_then(|reset| {
                 loss_checks::require_no_loss(self, request.request_id, &reset).map(|()| Some(reset))
             }),
             false => self.once(id, subject, admit).map(|()| None),

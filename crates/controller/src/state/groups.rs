@@ -101,6 +101,11 @@ pub struct Member {
 }
 
 impl Member {
+    /// A client of release 0.3.0 knows of no skips. It is also the only one that does not say how often it commits.
+    pub(super) fn heeds_skips(&self) -> bool {
+        !self.commit_every.is_zero()
+    }
+
     fn first_generation(&self) -> Generation {
         self.rejoin_of.unwrap_or(self.generation)
     }
@@ -341,6 +346,7 @@ impl State {
             )));
         }
         self.require_sources(&request.group, &Vec::from_iter(sources.iter().map(|source| source.0)))?;
+        existing.map_or(Ok(()), |group| group.require_same_kind(request))?;
         let (mut admitted, mut places, mut is_administrator) = (Vec::new(), 0, true);
         if let Some(loaded) = self.admit_load(request)? {
             places += self.streams.get(loaded)?.head_places();

@@ -28,6 +28,7 @@ static RELEASE_0_4: LazyLock<Migration> = LazyLock::new(|| {
         .added("Topic", "gaps")
         .added("Topic", "first_ids")
         .added("Topic", "kafka_use")
+        .added("Record::ResetGroup", "clears_skips")
         .build_reversible(OLDEST_LEVEL)
 });
 

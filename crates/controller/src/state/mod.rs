@@ -170,6 +170,8 @@ pub enum Record {
         clears_state: bool,
         /// That is the group's start from now on.
         sets_start: bool,
+        /// Those that are still waiting go too. A sink that takes its group back keeps them.
+        clears_skips: bool,
     },
     /// As `CreateStream`, for a stream that notes the last commit which it shared with another.
     CreateTrackedStream(Box<CreateStream>, Vec<Site>, Owner),
@@ -321,7 +323,10 @@ impl State {
             Record::SkipEvent { group, stream, event, key_hash } => {
                 self.skip_event(&group, stream, event, key_hash)
             }
-            Record::ResetGroup { group, to, clears_state, sets_start } => {
+            Record::ResetGroup { group, to, clears_state, sets_start, clears_skips } => {
+                if clears_skips {
+                    self.groups.group_mut(&group).skips = Default::default();
+                }
                 self.reset_group(&group, &to, clears_state, sets_start);
                 self.remove(removal);
             }

@@ -2,12 +2,13 @@
 //!
 //! A position cannot leave out one event, so the group keeps a list, and a member gets its keys' part with its share. The
 //! member that holds the key is evicted by the same record. So whoever commits past the event has known of it from the start.
+//! That takes members who all know of skips, so a skip and a member that does not are never in one group.
 
 use std::collections::BTreeMap;
 
 use anabranch_model::Resource::MetadataBytes;
 use anabranch_model::{Error, EventId, GroupName, KeyHash, KeyRange, Result, StreamId};
-use anabranch_wire::calls::control::SkipEvent;
+use anabranch_wire::calls::control::{JoinGroup, SkipEvent};
 use serde::{Deserialize, Serialize};
 
 use super::accounts::Purpose;
@@ -37,6 +38,24 @@ fn only(KeyHash(hash): KeyHash) -> KeyRange {
 }
 
 impl Group {
+    /// A sink and a stage would each move the group past what the other has yet to read.
+    pub fn require_same_kind(&self, JoinGroup { group: name, is_sink, .. }: &JoinGroup) -> Result<()> {
+        let why = match (is_sink, self.has_had_sink) {
+            (Some(true), _) if self.changelog.is_some() => {
+                "has a stage's state; give the sink a group of its own"
+            }
+            (Some(true), Some(false)) => "is a stage's; give the sink a group of its own, or delete this one",
+            (Some(false), Some(true)) if self.changelog.is_none() => {
+                "is a sink's; give the stage a group of its own, or delete this one"
+            }
+            (None, _) if !self.skips.0.is_empty() => {
+                "has events to skip, which a client of release 0.3.0 would not leave out; upgrade this worker"
+            }
+            _ => return Ok(()),
+        };
+        Err(Error::Invalid(format!("group {name} {why}")))
+    }
+
     /// An event that a later reset brings again is not skipped again.
     pub fn forget_passed_skips(&mut self) {
         let mut skips = std::mem::take(&mut self.skips);
@@ -71,6 +90,11 @@ impl State {
         }
         if group.skips.0.get(&event) == Some(&(stream, key_hash)) {
             return Ok(None);
+        }
+        if let Some((member, _)) = group.members.iter().find(|(_, it)| !it.heeds_skips()) {
+            return Err(Error::Invalid(format!(
+                "{member} of group {name} runs release 0.3.0, and would not skip the event; upgrade or stop such workers first"
+            )));
         }
         if group.skips.0.len() >= MAX_SKIPS {
             return Err(Error::Invalid(format!(

@@ -108,6 +108,7 @@ impl State {
             to,
             clears_state: *state == Some(StateReset::Clear),
             sets_start,
+            clears_skips: true,
         })
     }
 
@@ -150,6 +151,7 @@ impl State {
             to,
             clears_state: false,
             sets_start: false,
+            clears_skips: false,
         }))
     }
 
@@ -186,11 +188,12 @@ impl State {
 
     /// The group as it would be after a reset that has been admitted.
     pub fn describe_reset(&self, reset: &Record, length: impl Fn(SegmentId) -> Offset) -> GroupDescription {
-        let Record::ResetGroup { group, to, clears_state, sets_start } = reset else {
+        let Record::ResetGroup { group, to, clears_state, sets_start, clears_skips } = reset else {
             unreachable!("it is a reset")
         };
         let mut description = self.describe_group(group, to, &mut BTreeMap::new(), length);
         description.changelog.take_if(|_| *clears_state);
+        description.skipped.retain(|_| !clears_skips);
         if *sets_start {
             description.start = Some(description.position.clone());
         }

@@ -205,3 +205,20 @@ fn a_host_does_not_keep_the_map_of_a_deleted_stream() {
         assert!(matches!(host.call(&request).await, Err(Error::NotFound(_))));
     });
 }
+
+/// A `Caller` joins as a client of release 0.3.0 does.
+#[test]
+fn a_skip_and_a_member_that_knows_of_none_are_never_in_one_group() {
+    run(1, 1, async |cluster @ Cluster { client, .. }| {
+        let stream = client.create_stream("payments", 1, Default::default()).await.unwrap();
+        stream.writer().write("card", "bad").await.unwrap().await.unwrap();
+        let event = stream.latest("card").await.unwrap().unwrap().id();
+        stream.worker("pay", Default::default()).await.unwrap().leave().await.unwrap();
+        let old = Caller::new(cluster, "old", &[(Admin, "")]).await;
+        let member = old.join(stream.id(), "pay", "old").await.unwrap();
+        assert!(matches!(client.skip_event("pay", event).await, Err(Error::Invalid(_))));
+        old.call(&LeaveGroup { member }).await.unwrap();
+        client.skip_event("pay", event).await.unwrap();
+        assert!(matches!(old.join(stream.id(), "pay", "old").await, Err(Error::Invalid(_))));
+    });
+}
