@@ -2,11 +2,16 @@
 
 Only a loop over the batch itself shows that it has reached its end. So outside such a loop, a program may
 read an event only if it holds no other of that batch, as with a loop's variable. It then has none to skip.
+
+It also notices a stage that holds events back for a later batch. They are committed with their own, so a
+restart would lose them.
 """
 
+import gc
 import sys
 import weakref
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from typing import Any
 
 from . import values
@@ -22,6 +27,13 @@ def _references(items: Sequence[object]) -> list[int]:
 
 def _is_copied(items: Sequence[object]) -> bool:
     return len(items) - _references(items).count(_ONLY_LISTED) > 1
+
+
+def _is_surely_copied(items: Sequence[object]) -> bool:
+    """An exception that has been handled can hold an event in a cycle, until that is collected."""
+    if _is_copied(items):
+        gc.collect()
+    return _is_copied(items)
 
 
 class Timer(values.Timer):
@@ -53,25 +65,38 @@ class Timer(values.Timer):
 
 
 class CopyWatch:
-    """Watches one batch's events or timers, while no loop over them runs."""
+    """Watches one batch's events or timers, while no loop over them runs.
 
-    def __init__(self) -> None:
+    `earlier_keys` is shared by a stage's batches. It has the keys of earlier batches' events that have been
+    read during the present one.
+    """
+
+    def __init__(self, earlier_keys: set[bytes]) -> None:
         self.has_seen_read = False
+        self.is_earlier = False
+        self._earlier_keys = earlier_keys
         self._items: Sequence[object] = ()
 
     def on_loop_begun(self) -> None:
         self._items = ()
 
     def on_loops_ended(self, items: Sequence[Any]) -> None:
-        if not _is_copied(items):
-            return
-        self._items = items
+        counts = _references(items)
+        held = len(items) - counts.count(_ONLY_LISTED)
         # An event that the program keeps must not keep its whole batch.
-        own = weakref.ref(self)
+        own, earlier_keys = weakref.ref(self), self._earlier_keys
 
-        def on_read() -> None:
-            if (watch := own()) and not watch.has_seen_read and _is_copied(watch._items):
+        def on_read(key: bytes) -> None:
+            if not (watch := own()) or watch.is_earlier:
+                earlier_keys.add(key)
+            elif not watch.has_seen_read and _is_surely_copied(watch._items):
                 watch.has_seen_read = True
 
-        for item in items:
-            item._watch(on_read)
+        # A loop's variable holds the last.
+        watched = items[-1:]
+        if held > 1 or counts[-1] == _ONLY_LISTED:
+            watched = [item for item, count in zip(items, counts, strict=True) if count != _ONLY_LISTED]
+        for item in watched:
+            item._watch(partial(on_read, item.key))
+        if held > 1:
+            self._items = items

@@ -11,7 +11,7 @@ import pytest
 from cluster import Cluster
 from conftest import fill, new_stream, numbers
 
-from anabranch import Client, Event, UnfinishedBatchError, aio
+from anabranch import AbortedError, Client, Event, RefusedError, UnfinishedBatchError, aio
 
 EVENTS, BAD = 20, 7
 
@@ -257,3 +257,59 @@ def test_finish_is_refused_without_its_option_since_leaving_it_out_would_go_unno
 ) -> None:
     with pytest.raises(TypeError, match="explicit_finish=True"):
         run("list(batch)\nbatch.finish()", cluster, client, stream, output)
+
+
+def test_a_stage_that_gathers_events_across_batches_is_refused(
+    client: Client, stream: str, output: str
+) -> None:
+    fill(client, stream, range(EVENTS), keys=EVENTS)
+    waiting = list[Event]()
+    with pytest.raises(UnfinishedBatchError, match="kept from an earlier batch"):
+        for batch in (stage := client.stage(stream, source=stream, max_batch_events=1)):
+            for event in batch:
+                waiting.append(event)
+                if len(waiting) == EVENTS:
+                    stage.stop()
+                    with suppress(UnfinishedBatchError):
+                        batch.write(output, key=waiting[0].key, data=waiting[0].data)
+    assert numbers(client, output) == []
+
+
+def test_a_write_may_look_at_an_earlier_event_of_its_own_key(
+    client: Client, stream: str, output: str
+) -> None:
+    fill(client, stream, range(EVENTS))
+    last = dict[bytes, Event]()
+    for batch in (stage := client.stage(stream, source=stream, max_batch_events=1)):
+        for event in batch:
+            step = int(event.data) - int(last.get(event.key, event).data)
+            batch.write(output, key=event.key, data=str(step))
+            last[event.key] = event
+            if int(event.data) == EVENTS - 1:
+                stage.stop()
+    assert numbers(client, output) == [0] + [1] * (EVENTS - 1)
+
+
+def test_an_event_that_only_garbage_holds_is_no_copy(client: Client, stream: str) -> None:
+    fill(client, stream, range(EVENTS))
+    for batch in (stage := client.stage(stream, source=stream)):
+        for event in batch:
+            cycle: list[object] = [event]
+            cycle.append(cycle)
+        if int(event.data) == EVENTS - 1:
+            stage.stop()
+    assert uncommitted(client, stream) == []
+
+
+def test_a_stage_whose_stop_has_failed_never_ends_well(client: Client, stream: str, output: str) -> None:
+    fill(client, stream, range(1))
+    stage = client.stage(stream, source=stream, commit_every=3600)
+    with pytest.raises((AbortedError, RefusedError)):
+        for batch in stage:
+            for event in batch:
+                batch.write(output, key=event.key, data=event.data)
+            [worker] = next(it for it in client.groups() if it.name == stream).members
+            client.evict_member(stream, worker)
+            stage.stop()
+    with pytest.raises(RefusedError, match="make a new stage"):
+        next(iter(stage))
