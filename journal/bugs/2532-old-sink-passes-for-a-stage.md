@@ -12,4 +12,6 @@ A sink of release 0.3.0 and a stage of 0.4.0 join the same group, in either orde
 
 ## Why it stays
 
+Since [bug 2681](2681-old-worker-commits-a-skipped-event.md) a skip is refused while such a sink is a member, so this is left only for one that has gone.
+
 If every such client counted as a sink, every stage that began under 0.3.0 would have `may_be_stored` for good. A group that serves both a sink and a stage is rare, and the answer is right once a sink of 0.4.0 has joined it.
