@@ -30,7 +30,14 @@ A stored count would be exact, but needs a new kind of row. The cost of doing wi
 | a standby's pruning | It now goes by the median too |
 | `backup prune --keep-for` | It has no cluster to ask, so it still goes by its own machine's clock. It always keeps the newest backup, and `--keep-last` needs no clock |
 
+## What a second test found
+
+- A new worker dated its first values before the hosts' clocks had been read, by its own and its gateway's. If both were behind, the first reading deleted them. Its first commit of such a value now waits for the reading, and the work is done again if the dates were too early. Reading the clocks at every worker's start would have cost all the others three connections.
+- With two hosts whose clocks differ, a transaction was dated by the later and judged by the earlier, so it outlasted its timeout by the difference. It now also ends once its coordinator has seen it open for that long.
+
 ## What is left
+
+With two machines, of which one is down and the other's clock is ahead, a worker that starts on the latter deletes values. The routes do not say that a second machine exists, so it looks like a cluster of one.
 
 If the worker and every host are on one machine, and they *start* while its clock is ahead, values expire. Nothing there differs from a long stop. A jump while they run counts only after ten minutes.
 A coordinator on such a machine forgets idle groups if a client writes to their shard under the wrong clock, and the coordinator then restarts and runs for a day under it.

@@ -10,6 +10,7 @@ Joining a freed or ownerless group took only `read` to its sources.
 
 One rule, `Rules::inheritance`, decides for both. The heir must administer the sources, or have a token that names the group, as was already the way to name state without an owner.
 A freed group may also go to a client that may read all that the freed one's tokens could, and has their `write` rights. That is how a stage is [handed to another team](446-freed-group-is-not-passed-on.md), and it shows the heir nothing from the store that it could not have read. Without it, every such hand-over would have broken.
+An independent test then found that `--write '*'` passed for a right that names a group. Only the same right does now.
 
 ## Cost
 

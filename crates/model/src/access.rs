@@ -182,6 +182,8 @@ impl Principal {
             self.grants.iter().any(|own| {
                 own.includes(right)
                     && match other.stream() {
+                        // No wildcard names a group.
+                        _ if other.prefix.starts_with("state~") => own.prefix == other.prefix,
                         Some(stream) => own.covers(stream),
                         None => own.stream().is_none() && other.prefix.starts_with(&own.prefix),
                     }
@@ -265,4 +267,14 @@ impl Principal {
         hash.update(self.client.as_str().as_bytes());
         *hash.finish().as_ref().first_chunk().expect("a hash is longer than an id")
     }
+}
+
+#[test]
+fn no_wildcard_stands_for_a_right_that_names_a_group() {
+    let writer = |prefix: &str| Principal {
+        client: "ann".parse().unwrap(),
+        grants: vec![Grant { right: Right::Write, prefix: prefix.into() }],
+    };
+    let former = writer("state~g~s");
+    assert_eq!(["", "state~", "state~g~s"].map(|it| writer(it).may_replace(&former)), [false, false, true]);
 }

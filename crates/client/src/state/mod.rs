@@ -34,7 +34,7 @@ use rangemap::RangeSet;
 
 use crate::resumable::Resumable;
 use crate::transport::{Hosts, TimeBounds};
-use crate::tuning::SCHEDULE_ITEMS_PER_STEP;
+use crate::tuning::{CLOCKS_AGREE_WITHIN, SCHEDULE_ITEMS_PER_STEP};
 use crate::{StoredEvent, WorkerOptions};
 use changelog::Restore;
 pub use changelog::{Changelog, Changes, KeyState, look_up};
@@ -70,6 +70,9 @@ pub struct StateStore {
     now: Timestamp,
     /// The same moment, for expiry. `None` until some value has a lifetime.
     bounds: Option<TimeBounds>,
+    /// If a lifetime has begun before the hosts' clocks were read: how far they were taken to be ahead of the worker's.
+    assumed_lead: Option<Duration>,
+    has_checked_clocks: bool,
 }
 
 #[derive(PartialEq)]
@@ -97,6 +100,8 @@ impl StateStore {
             condition: Condition::Usable,
             now: hosts.env.wall_clock(),
             bounds: None,
+            assumed_lead: None,
+            has_checked_clocks: false,
         }
     }
 
@@ -127,7 +132,7 @@ impl StateStore {
 
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>, ttl: Option<Duration>) -> Result<()> {
         let key = self.require_held(key)?;
-        let expires_at = ttl.map(|ttl| self.bounds().latest + ttl);
+        let expires_at = ttl.map(|ttl| self.start_of_lifetime() + ttl);
         Error::require_size("a value of state", value.map_or(0, <[u8]>::len), MAX_STATE_VALUE_BYTES)?;
         self.on_layers(|layers| {
             let old = layers.get_if_scheduled(&key)?;
@@ -164,6 +169,28 @@ impl StateStore {
 
     fn bounds(&mut self) -> TimeBounds {
         *self.bounds.get_or_insert_with(|| self.changelog.hosts.time_bounds(self.now))
+    }
+
+    fn start_of_lifetime(&mut self) -> Timestamp {
+        let start = self.bounds().latest;
+        if !self.has_checked_clocks {
+            self.assumed_lead.get_or_insert(start.since(self.now));
+        }
+        start
+    }
+
+    /// Call it before a commit. The work is given up if its lifetimes were dated by clocks that have proved to be behind.
+    /// Safe to cancel.
+    pub async fn check_lifetimes(&mut self) {
+        let (Some(assumed), hosts) = (self.assumed_lead, &self.changelog.hosts) else { return };
+        let lead = hosts.checked_time_bounds().await.latest.since(hosts.env.wall_clock());
+        (self.assumed_lead, self.bounds, self.has_checked_clocks) = (None, None, true);
+        if lead > assumed + CLOCKS_AGREE_WITHIN {
+            self.clear();
+            self.condition = Condition::Failed(Error::Unavailable(format!(
+                "this worker's clock is {lead:.0?} behind the hosts', so the input since the last commit will come again"
+            )));
+        }
     }
 
     /// Nothing fires or expires within this time.

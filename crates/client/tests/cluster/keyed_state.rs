@@ -309,6 +309,27 @@ fn no_value_expires_early_by_the_wrong_clock_of_a_worker_or_of_one_host() {
     }
 }
 
+/// Each host's clock is behind in turn, so one of them is the worker's gateway.
+#[test]
+fn a_new_workers_first_lifetimes_are_not_committed_if_its_clock_and_its_gateways_were_behind() {
+    for wrong in 0..3 {
+        run(1, async |cluster| {
+            streams(&cluster).await;
+            let wrong = [cluster.hosts[wrong].clone(), cluster.world.node("ann")];
+            wrong.iter().for_each(|node| node.jump_clock_back(SECOND * 7200));
+            let mut ann = Counter::join(&cluster, named("ann")).await;
+            loop {
+                ann.run_for(&cluster, 3).await;
+                ann.worker.state().put_with_ttl(key(0), 7_u64.to_le_bytes(), SECOND * 100).unwrap();
+                if ann.worker.commit().await.is_ok() {
+                    break;
+                }
+            }
+            assert!(cluster.client("bob").await.state_of("counts", key(0)).await.unwrap().is_some());
+        });
+    }
+}
+
 #[test]
 fn misuse_of_state_is_refused_and_loses_nothing() {
     run(1, async |cluster| {
