@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_client::{Chain, ChainedTransaction, Closed};
-use anabranch_model::{Error, Level, Resource, Right, Segment, Timestamp, TxnId};
+use anabranch_model::{Error, Level, Resource, Right, Segment, TxnId};
 use futures::future::BoxFuture;
 use kafka_protocol::ResponseError as Code;
 use serde::{Deserialize, Serialize};
 
+use super::expiry::Overdue;
 use super::history::History;
 use super::link::Link;
 use super::rows::*;
@@ -321,13 +322,13 @@ impl<'a> Held<'a> {
         self.save(StoredId { last: Some(StoredTxn { stage, ..txn.clone() }), ..row.clone() }).await
     }
 
-    /// Aborts its transaction if that has timed out, or forgets it if it is still as it was at `idle_since`.
-    pub(super) async fn expire(&mut self, idle_since: Option<Timestamp>) -> Outcome<()> {
-        let (Some(row), now) = (&self.row, self.broker.client.time_bounds().earliest) else { return Ok(()) };
-        if row.has_timed_out(now) {
+    /// Aborts its transaction if that has timed out, or forgets it if it has long been idle.
+    pub(super) async fn expire(&mut self, overdue: Overdue) -> Outcome<()> {
+        let Some(row) = &self.row else { return Ok(()) };
+        if row.open().is_some_and(|txn| overdue == Overdue::Transaction(Some(txn.id))) {
             self.broker.env.count("kafka_transaction_timed_out");
             self.fence().await?;
-        } else if idle_since == Some(row.changed_at) {
+        } else if overdue == Overdue::IdleSince(row.changed_at) {
             let mut rows = vec![Change::delete::<StoredId>(&self.id), Change::delete::<LastCommit>(&self.id)];
             rows.extend(
                 self.shard.tables().histories.get(&self.id).map(|_| Change::delete::<History>(&self.id)),

@@ -92,3 +92,16 @@ fn an_idle_id_is_forgotten_after_its_time() {
         assert_eq!(producer.add(TOPIC, 0).await, Err(InvalidProducerIdMapping));
     });
 }
+
+#[test]
+fn a_transaction_times_out_though_the_only_two_clocks_disagree() {
+    World::run(1, async |world| {
+        let site = Site::tuned(&world, Tuning { hosts: 2, ..Tuning::default() }, 1).await;
+        site.rig.deployment.hosts()[0].node.jump_clock_forward(YEAR);
+        restart_hosts(&site);
+        let mut producer = started(&site, "till", Protocol::BOTH[0]).await;
+        producer.send(TOPIC, 0, &["a"]).await.unwrap();
+        world.sleep(70 * SECOND).await;
+        assert_eq!(world.count("kafka_transaction_timed_out"), 1);
+    });
+}
