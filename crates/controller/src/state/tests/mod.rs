@@ -341,9 +341,9 @@ impl Story {
             origin: None,
             other_sources: Vec::new(),
             rejoin_of: None,
-            commit_every: Default::default(),
+            commit_every: Duration::from_secs(1),
             state_from: None,
-            is_sink: None,
+            is_sink: Some(false),
             timeout: TIMEOUT,
         }
     }
