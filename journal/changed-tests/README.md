@@ -233,3 +233,4 @@ A second independent check read every change to an existing test, rig or mutant 
 | Mutants that name another test | Some name one test in place of its suite. Others had survived, and now name a directed test | as strict for the rule. But no storm is now required to catch `marks-not-restored-at-takeover`, `bypass-before-its-object` or `waiting-request-forgotten` |
 | The mutant `whole-reserve-for-administrators` | It changes three lines in place of one | **weaker**. Nothing shows that a test would catch the first alone |
 | The storms' operator, who declares a lost log server | It ends with its site. In seed 93000076 of `restore` it declared a later site's server of the same name lost, beside a damaged one, which is beyond the promise | as strict, by a third reading: it acts as before while its own site has a server |
+| [The storms' lost machines](two-zones-lost-for-good.md) | They never take all the log servers of two zones of three | not yet checked |

@@ -7,6 +7,7 @@
 //!   server's mark gives away.
 //! - An owner that never believes, as by default, waits for a machine that is gone until an operator declares it lost.
 
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -196,8 +197,15 @@ pub async fn empty_folders(mut strike: Strike) {
 }
 
 /// Half of the time, it goes in a power cut. Without a spare to take its place, it counts as failed for good.
+///
+/// A quorum lies in two zones, so two zones of three never lose all their log servers for good.
 pub async fn lost_machine(mut strike: Strike) {
     let Some(victim) = strike.claim_victim() else { return };
+    let others = strike.cluster.surviving_log_servers().filter(|it| it.node != victim.node);
+    let zones_left = BTreeSet::from_iter(others.map(|it| strike.cluster.shape.zone_of(it.node.name())));
+    if strike.cluster.shape.zones > 1 && zones_left.len() < 2 {
+        return strike.losses.victims.0.lock().retain(|other| other.node != victim.node);
+    }
     victim.lose_for_good();
     if strike.cluster.shape.believe_after.is_none() {
         strike.cluster.world.env().spawn(declare_lost(strike.cluster.clone(), victim.clone())).detach();
