@@ -33,6 +33,7 @@ Only some servers can notice that ([bug 2661](bugs/2661-newest-registry-is-refus
 | Ask every server before a restarted registry is used | The one that knows has exited by then, and a dead one would hold all up. |
 | **The one that knows writes an objection into the stale registry** | Chosen. It outlasts restarts, and the newest registry lacks it. |
 
+At first a server objected only if the registry had its boot. An independent test lost the start too, so it now goes by its address and folder.
 A server that is starting never objects, since its disk may be a copy's, and would stop a sound cluster. So if the one that knows was down, the others go on without it, and the runbook says to leave etcd alone.
 The price is that a loss which one server notices stops all five. It stopped the writes before too. Declaring that server lost lifts the objection.
 
@@ -50,4 +51,6 @@ No rule can keep the events if nothing has them. But three witnesses were ignore
 
 - Snapshots that no mark is past still pass for a power cut, if every machine has rebooted, every owner has stopped, and nothing later was tiered. Only a mark before each acknowledgement would show those.
 - An owner that is replaced before it has seen the servers again does not speak up.
-- A later set from another history is taken if its records have this history's owners. It then changes no log, which the model confirms for a sound registry.
+- So does one that the fork guard restarts, because etcd and the log servers have restarted together. An independent test showed that, and that a snapshot at another path has no memo.
+- A later set from another history is still taken if its records have this history's owners, and the published set names the disk. It changes no log, which the model confirms for a sound registry, but every keeper must then answer once.
+  At first the second condition was missing, and an independent test stopped a cluster with the disk of a copy in which no host had run.

@@ -206,7 +206,7 @@ impl LogServer {
         let mut marks = pin!(note_marks(&shared, &registry, &name, noted, &stopping));
         let tell_others = async |error: Error| {
             if matches!(error, Error::Damaged(_)) {
-                env.timeout(LAST_MARK_PATIENCE, shared.fork_guard.object(&name, boot)).await;
+                env.timeout(LAST_MARK_PATIENCE, shared.fork_guard.object(&name)).await;
             }
             error
         };

@@ -3,11 +3,11 @@
 //! A registry that has lost only a moment lacks the marks of only some servers. If the others went on marking in it, they would
 //! refuse the newest registry when that was put back, and no registry would be left that all accept.
 
-use anabranch_model::{BootId, Error, Level, NodeName, Result};
+use anabranch_model::{Error, Level, NodeName, Result};
 use anabranch_wire::calls::log_server::MarkNumber;
 use serde::{Deserialize, Serialize};
 
-use crate::records::{JournalMark, LostDisk, stale_registry};
+use crate::records::{JournalMark, LogServerRecord, LostDisk, stale_registry};
 use crate::{Marks, Record, Registry};
 
 /// What a running log server writes to a stale registry before it stops. It stands until that server makes another mark there,
@@ -24,11 +24,17 @@ impl Record for Objection {
 }
 
 impl Objection {
-    /// It is made only if the registry takes `boot` for the server's latest, so no copy's server can object to the original's.
-    pub(crate) async fn make(registry: &Registry, server: &NodeName, boot: BootId) -> Result<()> {
-        let mark = registry.get_patiently::<JournalMark>(server).await?.map(|it| it.value);
-        match mark.filter(|it| it.identity.boot == boot && registry.env.level().is_at_least(Level(4))) {
-            Some(mark) => registry.put(server, &Self { mark: mark.number }).await.map(drop),
+    /// It is made only if the registry has the server at its `own` address and in its own folder, so that a copy's server does not
+    /// object to the original's. Its boot would not do, since the start may be among what has been lost.
+    pub(crate) async fn make(registry: &Registry, own: &LogServerRecord) -> Result<()> {
+        let (mark, listed) = futures::try_join!(
+            registry.get_patiently::<JournalMark>(&own.name),
+            registry.get_patiently::<LogServerRecord>(&own.name)
+        )?;
+        let is_in_place =
+            listed.is_some_and(|it| it.value.address == own.address && it.value.folder == own.folder);
+        match mark.filter(|_| is_in_place && registry.env.level().is_at_least(Level(4))) {
+            Some(mark) => registry.put(&own.name, &Self { mark: mark.value.number }).await.map(drop),
             None => Ok(()),
         }
     }

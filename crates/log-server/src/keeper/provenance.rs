@@ -10,6 +10,7 @@
 //! | their set has the published one's number, and other members | foreign |
 //! | the registry has that boot, and has their set, a later one, or one that theirs follows | its own |
 //! | they have a record of an owner that the registry does not know | foreign, or the registry is stale |
+//! | the registry lacks that boot, and their set is later than the published one without following it | foreign |
 //! | their set is later than the published one, and lacks an owner that the registry knows | foreign |
 //! | anything else | its own |
 //!
@@ -68,6 +69,12 @@ impl KnownHistory<'_> {
                 format!("this disk has a record of log {log} from an owner that the registry does not know");
             let is_ahead = self.records.get(&log).is_none_or(|it| epoch > it.version.claim.epoch);
             return if is_ahead { Provenance::Ahead(evidence) } else { Provenance::Foreign(evidence) };
+        }
+        if is_later && !is_known && !self.follows_published(set, writer) {
+            return Provenance::Foreign(format!(
+                "its set {} of keepers does not follow the one that the registry has",
+                set.number
+            ));
         }
         match self.find_missed_owner(contents).filter(|_| is_later) {
             Some(log) => Provenance::Foreign(format!(
@@ -209,6 +216,7 @@ mod tests {
             (SHARED, UNKNOWN, 4, 9, "ahead"),
             (SHARED, UNKNOWN, 5, 9, "ahead"),
             (SHARED, UNKNOWN, 9, 1, "foreign"),
+            (OF_ANOTHER_DISK, UNKNOWN, 9, 5, "foreign"),
             (SHARED, UNKNOWN, 5, 1, "own"),
             (SHARED, UNKNOWN, 9, 5, "own"),
             (SHARED, UNKNOWN, 9, 6, "own"),

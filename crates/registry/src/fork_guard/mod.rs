@@ -13,7 +13,7 @@ mod verdict;
 
 use std::sync::Arc;
 
-use anabranch_model::{Address, BootId, ClusterId, Error, NodeName, Result};
+use anabranch_model::{Address, ClusterId, Error, NodeName, Result};
 use anabranch_platform::Backoff;
 use anabranch_wire::calls::log_server::{FindNonce, NonceSearch};
 use anabranch_wire::rpc::{PeerSettings, Peers};
@@ -102,8 +102,9 @@ impl ForkGuard {
     }
 
     /// For a log server that has found the registry stale, and so may never have been let through to it.
-    pub async fn object(&self, server: &NodeName, boot: BootId) -> Result<()> {
-        Objection::make(&self.unguarded, server, boot).await
+    pub async fn object(&self, server: &NodeName) -> Result<()> {
+        let Some(own) = self.first_servers.iter().find(|it| it.name == *server) else { return Ok(()) };
+        Objection::make(&self.unguarded, own).await
     }
 
     /// A log server's answer to another node's check.

@@ -106,8 +106,8 @@ fn an_owner_takes_no_data_while_only_a_silent_server_can_have_what_two_have_lost
         let log = scene.own(&scene.client("owner").await, 1).await;
         let snapshots = take_snapshots(&scene.cluster).await;
         append(&log, "on one server").await;
-        world.sleep(SECOND / 20).await;
         scene.cluster.log_servers[..2].iter().for_each(|it| it.lose_power());
+        world.sleep(SECOND / 20).await;
         world.heal();
         world.cut(&scene.server(2).node, &world.node("owner"));
         for (server, snapshot) in scene.cluster.log_servers[..2].iter().zip(&snapshots) {

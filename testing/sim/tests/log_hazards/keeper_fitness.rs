@@ -42,7 +42,9 @@ fn a_keeper_whose_files_cannot_grow_with_its_budget_makes_do_with_them() {
     World::run(0, async |world| {
         let (scene, client) = scene_with_an_entry(&world, 3).await;
         leave_free_files(&scene, &client).await;
-        fill_disk(scene.server(2));
+        // The manifests grow a little too.
+        let disk = scene.server(2).node.disk();
+        disk.set_capacity(Some(disk.used_bytes() + (16 << 10)));
         scene.cluster.set_budgets(2 * scene.cluster.budget_bytes());
         world.sleep(5 * SECOND).await;
         assert_eq!(counting(&client).await, 3);
