@@ -31,6 +31,9 @@ A container waits for its own round trip, the controller's log write and its own
 A pause lapses after 250 ms, so that a leader which dies holds no one up. The container notes whether a write then got in. The leader asks afterwards, and if one did, or if the container has moved, the backup takes another cut.
 A container whose pauses lapse gets twice as long next time, up to 8 s, since a slow host would otherwise stop all backups.
 
+A segment whose merge is still being pulled is measured only after that, and a write that came meanwhile would lie before the merge, and so in the cut. Its stream's writers therefore wait on. That narrows promise P6, and no other way was found: a cut is a prefix, so it cannot have the merge without the writes before it.
+At first those writes kept their place at the head of the container's queue. [They then held up every stream](bugs/2943-backups-pause-holds-up-other-streams.md), so now they give up their turns.
+
 Nothing is stored, so only the protocol changed. The rule holds once the upgrade from 0.4.0 is finalised. Until then the fix of bug 2086 is still needed, and it can be deleted with the next release.
 
 It rests on a steady clock not standing still for the few milliseconds between the two calls. If a virtual machine is suspended just then, that one cut is as cuts were before.

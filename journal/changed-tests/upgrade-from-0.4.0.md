@@ -2,6 +2,8 @@
 
 A server now speaks three versions of the protocol, and greets with the middle one. [The journal](../three-protocols.md) says why.
 
+An independent check found each as strict as before, once the standby's test ran before finalising too.
+
 | test | change |
 | --- | --- |
 | those of `commands/versions.rs` | The newest version that is refused is still 19, which is now three behind. The host's hello must name the middle version, and count one later. |
@@ -10,3 +12,4 @@ A server now speaks three versions of the protocol, and greets with the middle o
 | those of `python/tests/test_released.py` | They open 0.4.0's site too. Its cluster needs no stop, and its backups keep their version until `--finalise`. |
 | `nodes_of_0_3_and_clients_of_earlier_ones_are_refused` | It was renamed. |
 | `a_client_of_the_last_release_does_all_its_work_in_its_own_protocol` | It poses as 0.4.0, and a new test keeps the run as 0.3.0. |
+| those of writers' generations | `resume_writer` and `forget_writer_generation` now take the generation with its stream, and have replaced their twins. |

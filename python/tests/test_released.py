@@ -223,14 +223,17 @@ def standby_indexes() -> set[Path]:
     return {path for path in Path("standby").rglob("*index-*-standby-*") if "#" not in path.name}
 
 
-def test_a_standby_goes_on_at_the_releases_location_through_restarts_and_each_stage_is_restored() -> None:
+def test_a_standby_goes_on_at_the_releases_location_through_restarts_and_each_stage_is_restored(
+    site: str,
+) -> None:
     with socket.create_server(("127.0.0.1", 0)) as probe:
         listen = f"--listen=127.0.0.2:{probe.getsockname()[1]}"
     follow = [str(PROGRAM), "backup", "--follow", "--to=standby"]
     with ExitStack() as stack:
         standby = None
         for last in [110, 120, 130]:
-            with running("cluster", listen, "--finalise") as client:
+            is_finalised = site != LAST_RELEASE or last > 110
+            with running("cluster", listen, *["--finalise"] * (last == 120)) as client:
                 if standby is None:
                     standby = stack.enter_context(subprocess.Popen(follow))
                     stack.callback(standby.kill)
@@ -241,6 +244,6 @@ def test_a_standby_goes_on_at_the_releases_location_through_restarts_and_each_st
                     assert standby.poll() is None
                     time.sleep(0.1)
                     new = standby_indexes() - before
-            assert sorted(new)[1].read_bytes()[0] == BACKUP_VERSION
+            assert sorted(new)[1].read_bytes()[0] == BACKUP_VERSION - (not is_finalised)
             with running(f"from-{last}", "--from-backup=standby", *UNLOCKED) as client:
                 check(client, last)

@@ -63,6 +63,11 @@ impl State {
         order <= self.obeyed && !self.steps.contains_key(&(segment, order))
     }
 
+    pub fn streams_waiting_in(&self, order: OrderNumber) -> impl Iterator<Item = StreamId> {
+        let waiting = self.steps.keys().filter(move |(_, waiting)| *waiting == order);
+        waiting.filter_map(|(segment, _)| Some(self.segments.get(segment)?.stream))
+    }
+
     pub fn has_done(&self, order: OrderNumber) -> bool {
         order <= self.obeyed && self.steps.keys().all(|&(_, waiting)| waiting != order)
     }

@@ -3,11 +3,11 @@
 //! Containers are measured at different moments. So from that instant until a segment has been measured, its writers wait.
 //! A pause lapses, so that a leader which has gone holds no one up. If a write then gets in, the leader takes another cut.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use anabranch_container_state::State;
-use anabranch_model::OrderNumber;
+use anabranch_model::{OrderNumber, StreamId};
 use anabranch_platform::Env;
 use anabranch_wire::calls::events::Append;
 use anabranch_wire::calls::orders::{EndPause, PauseWriters};
@@ -75,6 +75,13 @@ impl CutPauses {
             let clock = self.clock();
             clock < pause.lapses_at && pause.covers(append, state, clock)
         })
+    }
+
+    /// Those whose measurements wait behind merges. Their writers must give up their turns, or would hold up the others.
+    pub fn held_streams(&self, state: &State) -> BTreeSet<StreamId> {
+        let orders =
+            self.under_way.values().filter(|it| self.clock() < it.lapses_at).filter_map(|it| it.order);
+        orders.flat_map(|order| state.streams_waiting_in(order)).collect()
     }
 
     pub fn note_stored(&mut self, append: &Append, state: &State) {

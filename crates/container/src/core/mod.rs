@@ -529,7 +529,10 @@ impl Core {
         self.window.binds_writers =
             self.overload.is_behind() && (self.overload.is_busy() || self.starvation.is_starved());
         self.stage_lag.update(now, self.overload.is_behind());
-        self.admission.resume_writers_unless(|stream| self.stage_lag.is_outrun(stream));
+        let held = self.cut_pauses.held_streams(self.machine.state());
+        self.admission
+            .resume_writers_unless(|stream| self.stage_lag.is_outrun(stream) || held.contains(&stream));
+        held.into_iter().for_each(|stream| self.admission.pause_writers(stream));
         self.starvation.on_step(now, || self.env.cpu_time());
         self.transaction_rates.update(now);
     }

@@ -1,5 +1,7 @@
 //! A program writes a record, and then notes its progress in another stream, whose container hears late of every cut.
 
+use anabranch_storage::file_store::Conditions;
+use anabranch_wire::calls::control::BeginBackupCut;
 use anabranch_world::Impairment;
 
 use super::*;
@@ -82,5 +84,40 @@ fn a_backups_cut_does_not_have_writers_wait_for_a_slow_host_that_is_not_theirs()
             () = keep_writing => unreachable!(),
         }
         assert!(longest < delay / 2, "{longest:?}");
+    });
+}
+
+#[test]
+fn a_backups_cut_that_waits_for_a_merge_holds_up_no_other_streams_writers() {
+    World::run(1, async |world| {
+        let (site, client, bulk) = start(&world).await;
+        let other = client.create_stream("other", 1, Default::default()).await.unwrap();
+        let mut transaction = client.begin(600 * SECOND).await.unwrap();
+        transaction.write(&bulk, "key", vec![7; 1 << 20]).await.unwrap();
+        transaction.flush().await.unwrap();
+        world.sleep(30 * SECOND).await;
+        site.hosts()[0].crash();
+        site.hosts()[0].start();
+        bulk.scale(anabranch_client::ScalePlan::To(2)).await.unwrap();
+        for stream in [&bulk, &other] {
+            write(stream, "key").await;
+        }
+        site.set_storage(Conditions { latency: 3 * SECOND, ..Default::default() }).await;
+        let env = world.env();
+        let mut commit = Box::pin(transaction.commit());
+        assert!(env.timeout(SECOND / 5, &mut commit).await.is_none(), "it waits for its merge");
+
+        let longest_wait = async |stream: &Stream| {
+            let (ends, mut longest) = (env.now() + 2 * SECOND, Duration::ZERO);
+            while env.now() < ends {
+                let began = env.now();
+                write(stream, "key").await;
+                longest = longest.max(env.now() - began);
+            }
+            longest
+        };
+        let (_, held, passed) =
+            tokio::join!(client.query(&BeginBackupCut), longest_wait(&bulk), longest_wait(&other));
+        assert!(held > SECOND / 5 && passed < SECOND / 10, "{held:?} and {passed:?}");
     });
 }
