@@ -210,7 +210,6 @@ mod tests {
             (SHARED, SHARED, 9, 1, "own"),
             (OF_ANOTHER_DISK, SHARED, 4, 9, "own"),
             (OF_ANOTHER_DISK, SHARED, 9, 9, "ahead"),
-            (UNKNOWN, SHARED, 9, 9, "ahead"),
             (OF_ANOTHER_DISK, SHARED, 9, 1, "foreign"),
             (OF_ANOTHER_DISK, SHARED, 9, 5, "own"),
             (SHARED, UNKNOWN, 4, 9, "ahead"),

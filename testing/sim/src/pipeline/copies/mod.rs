@@ -310,7 +310,7 @@ impl Original {
         server.lose_power();
         let own = disk.copy();
         match rng.u8(..3) {
-            0 => {}
+            0 => return server.start(),
             1 => disk.restore(&copys),
             _ => ["keeper-a", "keeper-b"].iter().for_each(|it| disk.restore_file(&copys, it)),
         }
