@@ -37,3 +37,14 @@ For what was deleted before the upgrade was finalised, listeners find the ids so
 ## Formats
 
 The controller's `Topic` has two more fields, and `TopicChange` three more variants, all from level 4.
+
+## What a second test found
+
+Three were mended at once, and have no test of their own yet. A transactional producer marked its topic as having commits. A limit that had been lifted natively under 0.4.0 came back with a change of policy. A topic of one partition counted its events' headers towards its limit of bytes, so a listener now judges that too.
+
+These are open:
+
+- A group that committed only before the upgrade was finalised neither holds back a pass nor makes a deletion need force. Coordinators should mark the topics of the offsets that they load.
+- A busy partition ends the wait of a quiet one, since a pass has one cut. Without the early end, a busy table would keep two weeks of versions.
+- DeleteRecords frees unplaced events along with the records around them, and a key's unplaced events are not read in order with its records.
+- A topic with `compact,delete` and no limit of age is now compacted, and so refuses DeleteRecords, which 0.4.0 took.

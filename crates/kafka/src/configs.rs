@@ -70,6 +70,8 @@ impl Configs {
         };
         if !is_policy_true {
             shown.show(POLICY, Some(if compaction.is_some() { COMPACT } else { DELETE }));
+            // A native client has changed it, and may have lifted limits whose text release 0.4.0 kept.
+            shown.values.retain(|name, _| ![RETENTION_MS, RETENTION_BYTES].contains(&name.as_str()));
         }
         if let Some(it) = compaction.filter(|it| !is_policy_true || *it != shown.compaction()) {
             shown.show(TOMBSTONES_MS, Some(it.keep_tombstones.as_millis()));

@@ -74,7 +74,7 @@ impl Stream {
     /// Those that need no listener to find out what each partition would be left with.
     pub(super) fn limits_of_the_whole(&self) -> Retention {
         let limits = self.applied_limits();
-        Retention { bytes: limits.bytes.filter(|_| self.partitions().is_none_or(|it| it == 1)), ..limits }
+        Retention { bytes: limits.bytes.filter(|_| self.topic.is_none()), ..limits }
     }
 
     /// The limit of bytes that a topic has been given, and why that may free no room.

@@ -195,7 +195,7 @@ pub(super) async fn look_up(
         let silent = || Err(Failure::try_again("the controller does not answer"));
         let topic =
             env.timeout(LOAD_PATIENCE, call.broker.topics.get(&name, age)).await.unwrap_or_else(silent);
-        let kafka_use = if right.is_some() { KafkaUse::Committed } else { KafkaUse::None };
+        let kafka_use = if right == Some(Right::Read) { KafkaUse::Committed } else { KafkaUse::None };
         topic.inspect(|topic| call.broker.topics.note_use(topic, kafka_use))
     };
     let recode = |failure: Failure| match failure.code {
