@@ -219,6 +219,23 @@ fn a_producer_keeps_its_connection_through_aborts() {
     });
 }
 
+/// kafkajs would also send again what its other leaders have yet to answer.
+#[test]
+fn a_client_that_retries_unsafely_is_not_turned_away_after_an_abort() {
+    World::run(1, async |world| {
+        let site = Site::start(&world, 1).await;
+        let mut producer = started(&site, "till", Protocol::Old).await;
+        let mut leader = site.connect_to_leader(0).await;
+        for commits in [false, true] {
+            producer.add(TOPIC, 0).await.unwrap();
+            let batch = producer.batch(TOPIC, 0, &["debit"]);
+            let reply = leader.call(&producer.produce_request(TOPIC, 0, batch), 7).await.unwrap();
+            assert_eq!(reply.responses[0].partition_responses[0].error_code, 0);
+            producer.end(commits).await.unwrap();
+        }
+    });
+}
+
 /// librdkafka looks for the group's coordinator again when any of its connections ends.
 #[test]
 fn a_producer_that_announces_offsets_and_then_falls_silent_loses_its_connection() {
