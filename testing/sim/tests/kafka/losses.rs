@@ -83,7 +83,7 @@ fn native_records_behind_a_loss_keep_the_offsets_that_a_listener_has_given() {
 }
 
 #[test]
-#[should_panic(expected = "they have other records' offsets")] // Known bug 2947
+#[should_panic(expected = "they have other records' offsets")] // Known bug 2957
 fn native_records_between_two_losses_keep_their_offsets() {
     World::run(1, |world| async move {
         let site = start(&world).await;

@@ -1,4 +1,4 @@
-# Bug 2947: records between two accepted losses get other records' offsets
+# Bug 2957: records between two accepted losses get other records' offsets
 
 An independent test of the fix of [bug 2636](2636-accepted-loss-moves-offsets.md) lost two objects of one partition, with transactions' records between them and no checkpoint. Those moved up, onto offsets that others had had. No consumer skips one.
 
