@@ -105,3 +105,10 @@ fn a_transaction_times_out_though_the_only_two_clocks_disagree() {
         assert_eq!(world.count("kafka_transaction_timed_out"), 1);
     });
 }
+
+#[test]
+fn idle_groups_are_kept_for_30_days_by_default_and_ids_for_seven() {
+    let settings = anabranch_kafka::Settings::new("host:1".parse().unwrap(), "host:2".parse().unwrap());
+    let kept_for = [settings.offsets_kept_for, settings.transactional_ids_kept_for];
+    assert_eq!(kept_for, [30, 7].map(|days| days * 24 * 3600 * SECOND));
+}

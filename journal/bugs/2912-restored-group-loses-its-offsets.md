@@ -1,4 +1,4 @@
-# The restore of a month-old backup deleted its Kafka groups' offsets
+# Bug 2912: the restore of a month-old backup deleted its Kafka groups' offsets
 
 Two independent tests found it. Ten minutes after the restore, with every clock right, each group without members was forgotten, since its last commit was over 30 days old.
 

@@ -1,4 +1,4 @@
-# Revoking a replaced token stopped stages and failed transactions
+# Bug 2933: revoking a replaced token stopped stages and failed transactions
 
 An independent test found it. It broke X25, and lost nothing. A client's file got a new token, and the old one was revoked 3 s later. Once in 10 to 100 times a stage then ended with `DeniedError`.
 

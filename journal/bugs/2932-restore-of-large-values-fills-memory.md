@@ -1,4 +1,4 @@
-# A restore of large values held the whole state in memory
+# Bug 2932: a restore of large values held the whole state in memory
 
 An independent test found it. It broke K12: with 16 MB of `state_memory_bytes`, restoring 400 MB in values of 2 MB took 432 MB.
 
