@@ -1,6 +1,6 @@
 # A partition's last record
 
-This change awaits an independent check.
+An independent check found this as strict for tombstones. It no longer covers a partition that ends with an empty batch, which the test of [bug 2955](../bugs/2955-streams-never-loads-past-an-empty-batch.md) does.
 
 | test | change |
 | --- | --- |

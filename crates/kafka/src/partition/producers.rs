@@ -227,6 +227,19 @@ mod tests {
     }
 
     #[test]
+    fn the_producers_that_have_been_silent_for_longest_are_forgotten() {
+        let mut producers = Producers::default();
+        for (offset, (id, first)) in (0..).zip([(1, 0), (2, 0), (3, 0), (1, 1)]) {
+            let batch = Producer { id, epoch: 0, first, last: first };
+            producers.note(batch, Sender::default(), offset, Timestamp(offset as u64));
+        }
+        producers.forget_oldest();
+        assert!(producers.histories.keys().eq(&[1, 3]));
+        producers.forget_oldest();
+        assert_eq!((producers.len(), producers.oldest()), (1, Some((3, Timestamp(3)))));
+    }
+
+    #[test]
     fn nothing_before_a_resumed_producers_first_batch_is_called_stored() {
         let mut producers = Producers::default();
         producers.note(batch(0, 10, 19), Sender { resumes: true, ..Sender::default() }, 0, Timestamp(0));
