@@ -1,4 +1,4 @@
-.PHONY: build build-audit build-guided build-kafka profile check demo dist test test-programs test-docs test-real test-simulated test-pytest test-audit test-kafka test-kafka-quick test-python test-upgrade audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-large-state bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-storage bench-takeover
+.PHONY: build build-audit build-guided build-kafka profile check demo dist test test-programs test-docs test-real test-simulated test-pytest test-audit test-kafka test-kafka-quick test-known-bugs test-python test-upgrade audit soak squeeze mutants formats fuzz lint lint-python tools bench-ceiling bench-commit bench-interfaces bench-large-state bench-log bench-overload bench-partial bench-python bench-readers bench-restart bench-s3 bench-standby bench-state bench-state-kafka bench-storage bench-takeover
 
 VENV = $(CURDIR)/target/python/venv/bin
 KAFKA_VENV = $(CURDIR)/target/kafka-clients/venv/bin
@@ -68,6 +68,12 @@ test-pytest:
 test-kafka-quick:
 	testing/kafka/run --quick
 
+# The reproductions of open bugs, which are expected to fail. PYTEST takes pytest's arguments.
+test-known-bugs:
+	@testing/kafka/run --jars
+	$(VENV)/pip install --quiet --requirement testing/kafka/requirements.txt
+	umask 022; PYTHONDONTWRITEBYTECODE=1 $(VENV)/pytest -p no:cacheprovider --numprocesses auto --maxschedchunk 1 testing/known-bugs $(PYTEST)
+
 test-audit:
 	umask 022; target/debug/anabranch-audit run --python $(VENV)/python --seed 2 --faults 6
 
@@ -86,6 +92,7 @@ lint-python:
 	@python/tools/install dev
 	cd python && $(VENV)/ruff format --check && $(VENV)/ruff check && $(VENV)/mypy
 	$(VENV)/ruff check --no-cache --line-length 110 testing/audit testing/kafka
+	$(VENV)/ruff check --no-cache --line-length 120 testing/known-bugs formats/fixtures/0.4.0
 	cd target && $(VENV)/stubtest anabranch._native
 
 # Runs the runbook's rolling upgrade, roll back, upgrade and finalising under the audit's load, from this build to the example

@@ -136,3 +136,13 @@ fn the_known_issues_name_just_the_tests_that_are_expected_to_fail() {
     let named = rows.flat_map(|row| row.rsplit('|').nth(1).unwrap_or_default().split('`').skip(1).step_by(2));
     assert_eq!(BTreeSet::from_iter(named), marked, "those in the known issues, and those that are marked");
 }
+
+/// The links' own test sees to it that a row goes with its script.
+#[test]
+fn the_known_issues_name_every_script_that_shows_an_open_bug() {
+    let page = read("docs/reference/known-issues.md");
+    for script in files(&["testing/known-bugs"], "py") {
+        let name = script.file_name().unwrap().to_string_lossy();
+        assert!(!name.starts_with(char::is_numeric) || page.contains(&format!("/{name})")), "{name} has no row");
+    }
+}
