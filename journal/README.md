@@ -164,6 +164,7 @@ and take the words of [the architecture](../docs/internals/architecture.md) as k
 - [independent-check](independent-check.md): its first runs for release 0.2.0, which were short of CPU.
 - [check-of-0.2.0](check-of-0.2.0.md): its last runs for release 0.2.0.
 - [final-check](final-check.md): its runs for release 0.4.0, what each failure was, each promise's outcome, and the promises that became weaker.
+- [testing-0.5.0](testing-0.5.0.md): what independent tests of 0.4.0 and of its fixes found, and what is untested.
 - [promises-checked](promises-checked.md): the same for release 0.1.0.
 - [audit-runs](audit-runs.md): its earlier runs, and those which show that its rules can fail.
 - [bugs](bugs.md): each bug that a test found up to 52adcb5, and why earlier tests had not.

@@ -1,4 +1,4 @@
-# A late HTTP request without an id deleted or shortened a later stream
+# Bug 2904: a late HTTP request without an id deleted or shortened a later stream
 
 The manual admitted it, and an independent review listed it as a loss. A `DELETE` waited in a paused host's socket, while its sender gave up and made the stream again through another host.
 

@@ -1,4 +1,4 @@
-# When most hosts freeze, a client can be left without a useful watch
+# Bug 2903: when most hosts freeze, a client can be left without a useful watch
 
 It is **open**, loses nothing, and has no test that fails today. `clients_get_new_routes_though_their_gateway_and_their_first_watches_are_at_frozen_hosts` failed at seed 2 on two builds, with writes that waited 3.005 and 3.016 s. It passes again only because the simulator's draws have shifted.
 
