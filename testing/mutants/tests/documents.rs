@@ -143,6 +143,9 @@ fn the_known_issues_name_every_script_that_shows_an_open_bug() {
     let page = read("docs/reference/known-issues.md");
     for script in files(&["testing/known-bugs"], "py") {
         let name = script.file_name().unwrap().to_string_lossy();
-        assert!(!name.starts_with(char::is_numeric) || page.contains(&format!("/{name})")), "{name} has no row");
+        assert!(
+            !name.starts_with(char::is_numeric) || page.contains(&format!("/{name})")),
+            "{name} has no row"
+        );
     }
 }
