@@ -129,8 +129,8 @@ impl Configs {
 
     /// What is stored for a new topic, or in place of those of the `present` one.
     ///
-    /// A stream has either retention or compaction. So one that asks for both gets its limit of age, or else is compacted
-    /// if it still can be. Either way it keeps all that Kafka would.
+    /// A stream has either retention or compaction. So one that asks for both gets its limit of age. With only a limit of
+    /// bytes it is compacted if it still can be, and with neither it stays free to delete. Either way it keeps all that Kafka would.
     pub fn to_settings(
         &self,
         partitions: u32,
@@ -145,6 +145,7 @@ impl Configs {
         let is_compacted = self.has_policy(COMPACT)
             && (was_compacted || self.may_start_compaction)
             && !(deletes && (age.is_some() || has_expired))
+            && (!deletes || was_compacted || self.number(RETENTION_BYTES).is_some())
             // A controller of release 0.4.0 would not wait.
             && (!self.has_lag() || level >= Level(4));
         let sum = |each: u64| {

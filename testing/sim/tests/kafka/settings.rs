@@ -188,6 +188,21 @@ fn a_topic_that_kafkas_consumers_use_keeps_its_newest_records_for_as_long_as_kaf
 }
 
 #[test]
+fn a_topic_that_asks_for_both_policies_and_has_no_limit_can_still_delete() {
+    run(1, async |world, site| {
+        let _compactors = add_compactors(&site.rig, "compactor", 1000);
+        site.set(&[("cleanup.policy", "compact,delete")]).await;
+        site.trickle(0..1, "card", 5).await;
+        world.sleep(150 * SECOND).await;
+        site.delete_records(0, 2).await;
+        assert_eq!(site.versions_of("card").await, 3);
+        site.set(&[("retention.ms", "1000")]).await;
+        world.sleep(60 * SECOND).await;
+        assert_eq!(site.versions_of("card").await, 0);
+    });
+}
+
+#[test]
 fn racing_changes_of_different_settings_all_stay() {
     run(3, async |_, site| {
         for rival in [("retention.bytes", "5000000"), ("cleanup.policy", "delete"), ("segment.ms", "5")] {
