@@ -1,9 +1,6 @@
-# Bug 2971: use of a topic before finalising protects nothing
+# Bug 2971: a group that had committed only under 0.4.0 did not guard its topic
 
-It is open. An independent test found it, on real processes. [Its script](../../testing/known-bugs/settings/2971-commits-before-finalising-need-no-force.py) is expected to fail.
+An independent test upgraded a cluster whose group was stopped, and then deleted the group's topic without force. The controller was told of a commit only as it happened, and only after finalising.
 
-**How it shows.** Until a Kafka consumer has used a topic after the upgrade from 0.4.0 was finalised, it is compacted at once, and deleted without force, as under 0.4.0. Run each group once after finalising.
-
-**Cause,** by reading. A topic's use is noted only at level 4, and the migration gives every topic none.
-
-**A fix to try.** Take 0.4.0's topics as used.
+A coordinator now reports the topics of the offsets that it has loaded, as soon as the upgrade is finalised. That costs one look-up for each of a shard's topics at each load. A shard that is not loaded yet guards nothing, for about ten seconds after its host starts.
+`an_offset_of_which_the_controller_was_not_told_guards_its_topic_once_its_shard_is_loaded` shows it.

@@ -14,6 +14,7 @@ mod live;
 mod member;
 mod rows;
 pub mod subscription;
+mod topics_in_use;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -38,7 +39,7 @@ pub async fn attend(broker: &Arc<Broker>, shard: &Arc<Shard>) {
     for name in with_members {
         Live::enter(broker, shard, &name, |_| ());
     }
-    expiry::run(broker, shard).await.ok();
+    futures::future::join(topics_in_use::report(broker, shard), expiry::run(broker, shard)).await.1.ok();
 }
 
 /// The shard that has a group, if this listener coordinates it.

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anabranch_client::{Cause, Compaction, Error, Force, Retention, StreamSettings, TopicChange};
-use anabranch_records::COORDINATORS_STREAM;
+use anabranch_model::{NewEvent, codec};
+use anabranch_records::{COORDINATORS_STREAM, ROW_HEADER};
 use anabranch_sim::kafka::{Member, answer, keyed_batch, topic_name};
 use anabranch_world::World;
 use bytes::Bytes;
@@ -199,6 +200,29 @@ fn a_topic_that_asks_for_both_policies_and_has_no_limit_can_still_delete() {
         site.set(&[("retention.ms", "1000")]).await;
         world.sleep(60 * SECOND).await;
         assert_eq!(site.versions_of("card").await, 0);
+    });
+}
+
+/// Before an upgrade is finalised, a commit stores only such a row.
+#[test]
+fn an_offset_of_which_the_controller_was_not_told_guards_its_topic_once_its_shard_is_loaded() {
+    run(1, async |world, site| {
+        site.rig.client.create_topic("other", 1, None, Default::default()).await.unwrap();
+        Member::new(&site.cluster, "billing").commit("other", &[(0, 5)]).await.unwrap();
+        let log = site.rig.client.stream(COORDINATORS_STREAM).await.unwrap();
+        let rows = read(&log, Default::default()).await;
+        let offset = rows.iter().find(|it| it.header(ROW_HEADER).is_some_and(|row| row[0] == 3)).unwrap();
+        let row = codec::encode(&(3_u8, ("billing", TOPIC, 0_i32, site.topic.id())));
+        let (key, payload, headers) = (offset.key(), Some(offset.payload()), &[(ROW_HEADER, &row[..])]);
+        let event = NewEvent { key, payload, headers, time: offset.time() }.encode(&mut Default::default());
+        log.writer().write_event(event.unwrap()).await.unwrap().await.unwrap();
+        for host in site.rig.deployment.hosts() {
+            host.crash();
+            host.start();
+        }
+        world.sleep(30 * SECOND).await;
+        let refusal = site.topic.delete().await;
+        assert!(matches!(refusal, Err(Error::InUse(_))), "{refusal:?}");
     });
 }
 
