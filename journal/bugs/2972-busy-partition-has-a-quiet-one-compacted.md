@@ -1,9 +1,7 @@
-# Bug 2972: a busy partition has a quiet one compacted early
+# Bug 2972: a busy partition had a quiet one's newest records compacted
 
-It is open. An independent test found it, on real processes. [Its script](../../testing/known-bugs/settings/2972-busy-partition-compacts-a-quiet-one.py) is expected to fail.
+An independent test wrote megabytes to one partition of a table, and three records to the other, which Kafka keeps. A pass took two, since its wait ended by the bytes of the whole topic.
 
-**How it shows.** Once a compacted topic has had `segment.bytes` for each partition in all, a pass covers its quiet partitions too, which Kafka would leave alone. Streams and Quix can then load wrong state. Raise `segment.bytes`.
-
-**Cause,** by reading. `pass_delay` compares the whole topic's bytes with its limit.
-
-**A fix to try.** Judge each partition, or let only `segment.ms` end the wait of a topic with several.
+The wait now ends early only once every segment that has new records before the cut has grown by its share. Partitions that share a segment still count by their average.
+The cost is that a quiet partition holds up the others for `segment.ms`, so a table with uneven load can keep two weeks of versions.
+`a_busy_partition_has_a_quiet_ones_newest_records_compacted_no_sooner` shows it.

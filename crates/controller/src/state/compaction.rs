@@ -306,12 +306,12 @@ impl State {
                 return None;
             }
             let cut_bytes = pass.opening.bytes_before(pass.cut.as_ref()?);
-            let since_cut = || self.streams.written_bytes(stream, &length).saturating_sub(cut_bytes);
+            let head = self.streams.uncompacted_head(stream).places;
+            let since_cut = || stream.least_growth(&head, cut, &length);
             let has_new_events = cut_bytes > stream.retained.head_bytes();
             if has_new_events && !stream.pass_delay().is_over(now.since(pass.opening.at), since_cut) {
                 return None;
             }
-            let head = self.streams.uncompacted_head(stream).places;
             let work = |(&cut, _): (&Place, _)| PartWork {
                 old_base: self.streams.base(stream, cut.range),
                 from: Place::overlapping(&head, cut.range).to_vec(),

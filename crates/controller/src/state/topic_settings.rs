@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use anabranch_model::{Error, Result, Retention, StreamId};
+use anabranch_model::{Error, KeyRange, Offset, Place, Result, Retention, SegmentId, StreamId};
 use anabranch_wire::calls::control::{KafkaUse, TopicSettings};
 
 use super::compaction::CompactionStep;
@@ -18,7 +18,7 @@ use super::{State, Stream};
 pub struct PassDelay {
     least: Duration,
     pub most: Duration,
-    /// So much written since the cut ends it early.
+    /// So much written since the cut ends it early. See [`Stream::least_growth`].
     enough_bytes: u64,
 }
 
@@ -60,6 +60,28 @@ impl Stream {
         let enough_bytes =
             topic.number(TopicSettings::SEGMENT_BYTES).saturating_mul(topic.partitions().into());
         PassDelay { least, most: least.max(newest), enough_bytes }
+    }
+
+    /// What the whole topic would have taken since a pass's cut, at the rate of the slowest of the cut's segments that the
+    /// pass can take records from. So a busy partition hastens no other, unless they share a segment.
+    pub(super) fn least_growth(
+        &self,
+        head: &[Place],
+        cut: &[Place],
+        length: impl Fn(SegmentId) -> Offset,
+    ) -> u64 {
+        let has_new_events = |place: &&Place| {
+            Place::overlapping(head, place.range).iter().any(|it| it.next_id() < place.next_id())
+        };
+        let growth = |place: &Place| {
+            let since =
+                |id| length(id).0.saturating_sub(if id == place.segment.id { place.offset.0 } else { 0 });
+            let bytes: u64 = self.latest.overlapping(place.range).iter().map(|it| since(it.id)).sum();
+            bytes.saturating_mul(
+                (KeyRange::ALL.width() / place.range.width()).min(self.partitions().unwrap_or(1).into()),
+            )
+        };
+        cut.iter().filter(has_new_events).map(growth).min().unwrap_or(u64::MAX)
     }
 
     /// Those that can take events at all.

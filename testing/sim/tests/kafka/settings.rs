@@ -227,6 +227,21 @@ fn an_offset_of_which_the_controller_was_not_told_guards_its_topic_once_its_shar
 }
 
 #[test]
+fn a_busy_partition_has_a_quiet_ones_newest_records_compacted_no_sooner() {
+    run(2, async |world, site| {
+        let _compactors = add_compactors(&site.rig, "compactor", 1000);
+        site.set(&[("cleanup.policy", "compact"), ("segment.bytes", "5000")]).await;
+        site.agreed(0).await;
+        site.trickle(0..1, "quiet", 2).await;
+        site.trickle(1..2, "busy", 200).await;
+        assert_eq!(site.versions_of("quiet").await, 2);
+        site.trickle(0..2, "both", 20).await;
+        world.sleep(60 * SECOND).await;
+        assert_eq!(site.versions_of("quiet").await, 1);
+    });
+}
+
+#[test]
 fn racing_changes_of_different_settings_all_stay() {
     run(3, async |_, site| {
         for rival in [("retention.bytes", "5000000"), ("cleanup.policy", "delete"), ("segment.ms", "5")] {
