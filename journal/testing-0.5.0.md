@@ -10,7 +10,7 @@ Each test was made by a model that had written none of the code, in 20 to 50 min
 | The fixes to Kafka's producers, offsets and late requests | 2951 to 2958, of which six came from the fixes | Hosts of both releases side by side, a roll back, finalising, and 57 faults |
 | The upgrade, backups at one instant, clocks and rights | 2941 to 2945, of which three came from the fixes | Five upgrades from the real 0.4.0 and 0.3.0 under load. All 275 cuts were of one instant, where 0.4.0 missed in 6 of 53 under the same loss of packets |
 | The fixes to keepers and snapshots | 2961 to 2964 | 102,990 events through 128 ordinary faults, with 0.4.0 mixed in, and no guard refused a sound disk |
-| The fixes to topics' settings and native readers | ten, of which those still open are among 2971 to 2978 | Positions over 126,000 records, through scales, deletions and passes |
+| The fixes to topics' settings and native readers | ten, of which 2974, 2975 and 2978 are open | Positions over 126,000 records, through scales, deletions and passes |
 
 ## What has not been tested
 
@@ -19,7 +19,7 @@ Each test was made by a model that had written none of the code, in 20 to 50 min
 - `make test-kafka`, `make test-upgrade` and `make audit` have no whole run. Java's copier in `test_transactions.py` once ran out of time on the busy machine, so a slowdown is not ruled out.
 - No cost has been measured. The first to measure are the pause at a backup's cut, a fetch's probe of the end, and the memo that each journal sync now writes.
 - The simulator's `copies` passed 5,500 new seeds, but before it was made to stop excusing the refusal of a sound disk.
-- These changed tests still need a second reader: [two-zones-lost-for-good](changed-tests/two-zones-lost-for-good.md) and [sinks-and-stages](changed-tests/sinks-and-stages.md).
+- Two tests have become weaker: [one seed of a choke](changed-tests/choke-of-the-third-machine.md), and [a sink beside state](changed-tests/sinks-and-stages.md).
 
 ## Leads
 

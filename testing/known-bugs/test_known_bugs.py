@@ -37,7 +37,7 @@ def test_the_promise_holds(script: Path, tmp_path: Path) -> None:
         output.seek(0)
         said = output.read()[-4000:]
     subprocess.run(["rm", "-rf", tmp_path], check=True)
-    if code == 1 and "BUG" in said:
+    if code == 1 and ("BUG" in said or "BROKEN" in said):
         raise BugShows(said)
     assert code != 1, f"the script is broken:\n{said}"
     if code:

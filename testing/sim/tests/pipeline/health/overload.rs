@@ -126,10 +126,15 @@ fn latency_is_normal_within_five_seconds_after_any_machine_was_choked() {
     }
 }
 
+/// It may miss only the limit on the p99. A stall, or a move too many, fails it.
 #[test]
-#[should_panic(expected = "seed 2: the p99 of")] // Known bug 175
+#[should_panic(expected = "only the p99 is too high")] // Known bug 175
 fn latency_is_normal_within_five_seconds_after_the_third_machine_was_choked() {
-    choke_machines(2..3, 5700, 5000);
+    if let Err(panic) = std::panic::catch_unwind(|| choke_machines(2..3, 5700, 5000)) {
+        let misses = panic.downcast::<String>().unwrap();
+        assert!(misses.trim().lines().all(|it| it.starts_with("seed 2: the p99 of")), "{misses}");
+        panic!("only the p99 is too high: {misses}");
+    }
 }
 
 #[test]
