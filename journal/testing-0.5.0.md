@@ -12,6 +12,11 @@ Each test was made by a model that had written none of the code, in 20 to 50 min
 | The fixes to keepers and snapshots | 2961 to 2964 | 102,990 events through 128 ordinary faults, with 0.4.0 mixed in, and no guard refused a sound disk |
 | The fixes to topics' settings and native readers | ten, of which 2974, 2975 and 2978 are open | Positions over 126,000 records, through scales, deletions and passes |
 
+## The reproductions
+
+Those of 0.4.0's bugs in topics, histories, stages, rights and the operator's tools were run unchanged, once, on an unoptimised build of the last fixes: 88 of 92 hold. The four that show are bugs 2668, 2686 and 2687, and two different stages under one group's name.
+Twelve scripts of the new finds were run with them, and all hold. Their controls held on earlier builds, as far as they were run. The other bugs of limits and of the evening have had no work.
+
 ## What has not been tested
 
 - No one has tried to break the fixes of those finds. Nor the changes to groups' members, Python's batches, the last-resort backup, a topic's retention on a full log, replaced tokens, or the check for moving from Kafka.
